@@ -23,6 +23,8 @@ import picocli.CommandLine.Option;
 @Command(name = "worker", description = "Executes the tasks that a fleet's coordinators hand out.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class WorkerCommand implements Callable<Integer> {
+  private static final String READY_FILE = "ready";
+
   @Mixin private CoordinatorOptions coordinators;
 
   @Option(
@@ -62,6 +64,7 @@ final class WorkerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ProcessSupervisor.exitWithSupervisor();
     CoordinatorClient client = coordinators.createClient();
+    Files.deleteIfExists(directory.resolve(READY_FILE));
     // Like availableProcessors, this is the container's limit if there is one.
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -98,7 +101,7 @@ final class WorkerCommand implements Callable<Integer> {
   private void announceReadiness() {
     System.out.println("connected to a coordinator");
     try {
-      Files.write(directory.resolve("ready"), new byte[0]);
+      Files.write(directory.resolve(READY_FILE), new byte[0]);
     } catch (IOException exception) {
       System.err.println("cannot create the file ready: " + exception);
     }

@@ -145,6 +145,20 @@ final class FleetIT {
       assertThat(files.filter(Files::isRegularFile)).isEmpty();
     }
     assertThat(queryLedger("SELECT id FROM open_task WHERE worker_id <> ''")).isEmpty();
+    // This worker cannot start, so it must not look ready.
+    assertThat(directory.resolve("stopped/ready")).exists();
+    fleet
+        .getLauncher()
+        .runCommand(
+            "worker",
+            "--data",
+            "stopped",
+            "--java-option=-Xmx161m",
+            "--coordinator",
+            fleet.getUrls())
+        .assertStatus(2);
+    assertThat(directory.resolve("stopped/ready")).doesNotExist();
+
     fleet.startWorker("successor", route);
     JsonNode audit = fleet.finishAndAuditCampaign(check, "stopped", "successor");
     assertThat(audit.get("acknowledged_task_count").asLong())

@@ -106,7 +106,8 @@ public final class CampaignTable {
             ArtifactTable.retainArtifact(transaction, id, hash);
           }
           RunningCampaign campaign =
-              Objects.requireNonNull(RunningCampaign.loadCampaigns(transaction, checkerId).get(id));
+              Objects.requireNonNull(
+                  RunningCampaign.loadCampaigns(transaction, currentMillis, checkerId).get(id));
           campaign.applyMerge(submission.plan());
           campaign.saveSchedule();
           return id;
@@ -116,6 +117,11 @@ public final class CampaignTable {
   /** Returns all campaigns, oldest first. */
   public List<CampaignStatus> listCampaigns() {
     return queryCampaigns("ORDER BY created_at, id");
+  }
+
+  /** Returns the running campaigns, newest first, and then the others, last stopped first. */
+  public List<CampaignStatus> listCampaignsByActivity() {
+    return queryCampaigns("ORDER BY state <> 'RUNNING', coalesce(stopped_at, created_at) DESC");
   }
 
   public Optional<CampaignStatus> findCampaign(String id) {
@@ -205,19 +211,20 @@ public final class CampaignTable {
     database.runLockedTransaction(
         transaction -> {
           transaction.executeUpdate(
-              "UPDATE campaign SET reported_at = "
-                  + currentMillis
-                  + " WHERE id = ? AND state = 'RUNNING'",
+              "UPDATE campaign SET reported_at = CASE state WHEN 'RUNNING' THEN %s ELSE reported_at END WHERE id = ?"
+                  .formatted(currentMillis),
               id);
-          stopCampaign(transaction, id, CampaignState.CANCELLED, "it was cancelled");
+          stopCampaign(transaction, currentMillis, id, CampaignState.CANCELLED, "it was cancelled");
           return id;
         });
   }
 
-  static void stopCampaign(Transaction transaction, String id, CampaignState state, String cause)
+  static void stopCampaign(
+      Transaction transaction, String currentMillis, String id, CampaignState state, String cause)
       throws SQLException {
     transaction.executeUpdate(
-        "UPDATE campaign SET state = ?, stop_cause = ? WHERE id = ? AND state = 'RUNNING'",
+        "UPDATE campaign SET state = ?, stop_cause = ?, stopped_at = %s WHERE id = ? AND state = 'RUNNING'"
+            .formatted(currentMillis),
         state.name(),
         cause,
         id);

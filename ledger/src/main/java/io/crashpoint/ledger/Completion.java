@@ -23,7 +23,7 @@ public record Completion(
     TASK,
     /** A fault of the worker, such as a full disk. */
     WORKER,
-    /** The worker ended the JVM because of another task. */
+    /** Another task, whose JVM the worker ended, or another attempt that replaces this one. */
     OTHER_TASK
   }
 

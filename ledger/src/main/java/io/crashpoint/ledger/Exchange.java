@@ -61,8 +61,11 @@ public final class Exchange {
    *
    * @param slowStep its current step if that has lasted for seconds, and otherwise empty
    * @param stepMillis for how long it has executed its current step
+   * @param maxRunCount how many runs it starts at most, until a later request is answered
    */
-  public record HeldTask(Lease lease, String slowStep, long stepMillis) {
+  public record HeldTask(Lease lease, String slowStep, long stepMillis, int maxRunCount) {
+    public static final int ALL_RUNS = Integer.MAX_VALUE;
+
     public HeldTask {
       Objects.requireNonNull(lease, "lease");
       slowStep = Transaction.sanitizeText(slowStep);

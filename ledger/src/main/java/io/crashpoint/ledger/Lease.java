@@ -13,13 +13,15 @@ import java.util.Objects;
  * @param attempt counts from 1
  * @param heapBytes how much of the worker's heap it needs
  * @param failedSteps those that it must skip; a spool file of release 0.3.0 lacks them
+ * @param minRunCount the runs that earlier attempts may have made, before which it must not stop
  */
 public record Lease(
     String campaignId,
     Task task,
     int attempt,
     long heapBytes,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailedStep> failedSteps) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailedStep> failedSteps,
+    int minRunCount) {
   /** The {@link #heapBytes} of an attempt that has its JVM to itself. */
   public static final long WHOLE_HEAP = Long.MAX_VALUE;
 
@@ -30,7 +32,7 @@ public record Lease(
   }
 
   public Lease(String campaignId, Task task, int attempt, long heapBytes) {
-    this(campaignId, task, attempt, heapBytes, List.of());
+    this(campaignId, task, attempt, heapBytes, List.of(), 0);
   }
 
   public TaskKey getKey() {

@@ -20,7 +20,7 @@ final class OpenTask {
   static final int MAX_FAILED_STEP_COUNT = 8;
 
   static final String COLUMNS =
-      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps";
+      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps, min_run_count, max_run_count";
 
   final TaskKey key;
   final byte[] input;
@@ -37,6 +37,13 @@ final class OpenTask {
   int expiredCount;
 
   List<FailedStep> failedSteps = List.of();
+
+  /** See {@link Lease#minRunCount}. */
+  int minRunCount;
+
+  /** The runs that the newest attempt may have made. */
+  int maxRunCount;
+
   boolean stopping;
   String failure = "";
   String lastStep = "";
@@ -59,6 +66,8 @@ final class OpenTask {
     task.failure = row.getString(10);
     task.lastStep = row.getString(11);
     task.expiredCount = row.getInt(12);
+    task.minRunCount = row.getInt(14);
+    task.maxRunCount = row.getInt(15);
     byte[] failedSteps = row.getBytes(13);
     if (failedSteps != null) {
       task.failedSteps = List.of(Codec.decodeValue(failedSteps, FailedStep[].class));
@@ -73,7 +82,8 @@ final class OpenTask {
           worker_id = excluded.worker_id, avoided_worker_id = excluded.avoided_worker_id,
           attempt_count = excluded.attempt_count, failure_count = excluded.failure_count,
           stopping = excluded.stopping, failure = excluded.failure, last_step = excluded.last_step,
-          expired_count = excluded.expired_count, failed_steps = excluded.failed_steps
+          expired_count = excluded.expired_count, failed_steps = excluded.failed_steps,
+          min_run_count = excluded.min_run_count, max_run_count = excluded.max_run_count
         """
             .formatted(COLUMNS),
         tasks.stream().map(OpenTask::toParameters).toList());
@@ -93,7 +103,9 @@ final class OpenTask {
       failure,
       lastStep,
       expiredCount,
-      Codec.encodeValue(failedSteps)
+      Codec.encodeValue(failedSteps),
+      minRunCount,
+      maxRunCount
     };
   }
 

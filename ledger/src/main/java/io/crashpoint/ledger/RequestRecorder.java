@@ -47,6 +47,7 @@ final class RequestRecorder {
     for (OpenTask task : unreportedTasks) {
       task.releaseLease();
       task.attemptCount--;
+      task.maxRunCount = 0;
       changedTasks.add(task);
     }
     changedTasks.removeIf(task -> !openTasks.containsKey(task.key));
@@ -211,6 +212,10 @@ final class RequestRecorder {
     if (task == null) {
       session.cancelledTasks.add(held.lease().getKey());
     } else if (confirmLease(task, session.getWorkerId(), held.lease())) {
+      if (task.maxRunCount != held.maxRunCount()) {
+        task.maxRunCount = held.maxRunCount();
+        changedTasks.add(task);
+      }
       if (task.failureCount == 0
           && !held.slowStep().isEmpty()
           && !held.slowStep().equals(task.lastStep)) {
@@ -225,12 +230,15 @@ final class RequestRecorder {
       }
       if (task.stopping
           || (task.search
-              && task.attemptCount == 1
+              && task.minRunCount != Exchange.HeldTask.ALL_RUNS
               && getCampaign(task).schedule.hasSearchEnded())) {
         session.stoppedTasks.add(task.key);
       } else if (held.lease().isPreemptible()) {
         session.preemptibleTasks.add(task);
       }
+    } else if (task.minRunCount != Exchange.HeldTask.ALL_RUNS) {
+      // The later attempt might not repeat any further run of this one.
+      session.cancelledTasks.add(task.key);
     }
   }
 }

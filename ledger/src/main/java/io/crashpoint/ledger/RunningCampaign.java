@@ -39,6 +39,7 @@ final class RunningCampaign {
   boolean mergeQueued;
 
   private final Transaction transaction;
+  private final String currentMillis;
   private final long timeLimitMillis;
   private final byte[] storedSchedule;
   private final List<Object[]> closedKeys = new ArrayList<>();
@@ -47,8 +48,10 @@ final class RunningCampaign {
   private final List<Object[]> conflictKeys = new ArrayList<>();
   private boolean stopped;
 
-  private RunningCampaign(Transaction transaction, ResultSet row) throws SQLException {
+  private RunningCampaign(Transaction transaction, String currentMillis, ResultSet row)
+      throws SQLException {
     this.transaction = transaction;
+    this.currentMillis = currentMillis;
     id = row.getString(1);
     priority = row.getInt(2);
     heapBytesPerTask = row.getLong(3);
@@ -58,13 +61,13 @@ final class RunningCampaign {
   }
 
   /** Returns the running campaigns of {@code checkerId} by id, oldest first. */
-  static Map<String, RunningCampaign> loadCampaigns(Transaction transaction, String checkerId)
-      throws SQLException {
+  static Map<String, RunningCampaign> loadCampaigns(
+      Transaction transaction, String currentMillis, String checkerId) throws SQLException {
     Map<String, RunningCampaign> campaigns = new LinkedHashMap<>();
     transaction
         .queryRows(
             "SELECT id, priority, heap_bytes, time_limit_millis, schedule FROM campaign WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
-            row -> new RunningCampaign(transaction, row),
+            row -> new RunningCampaign(transaction, currentMillis, row),
             checkerId)
         .forEach(campaign -> campaigns.put(campaign.id, campaign));
     return campaigns;
@@ -351,7 +354,7 @@ final class RunningCampaign {
 
   void stopCampaign(CampaignState state, String cause) throws SQLException {
     stopped = true;
-    CampaignTable.stopCampaign(transaction, id, state, cause);
+    CampaignTable.stopCampaign(transaction, currentMillis, id, state, cause);
   }
 
   void saveSchedule() throws SQLException {

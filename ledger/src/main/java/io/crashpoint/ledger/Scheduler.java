@@ -78,7 +78,9 @@ public final class Scheduler {
         clockMillis,
         tick.wallMillis());
 
-    Map<String, RunningCampaign> campaigns = RunningCampaign.loadCampaigns(transaction, checkerId);
+    Map<String, RunningCampaign> campaigns =
+        RunningCampaign.loadCampaigns(
+            transaction, database.getDialect().currentMillis(), checkerId);
     List<RunningCampaign> loadedCampaigns = List.copyOf(campaigns.values());
 
     RollbackCheck.stopRolledBackCampaigns(transaction, campaigns, arrived);

@@ -43,6 +43,7 @@ abstract class LedgerFixture {
     final Map<String, Revision> revisions = new HashMap<>();
     String step = "";
     long stepMillis;
+    int maxRunCount = Exchange.HeldTask.ALL_RUNS;
     boolean executing = true;
     private long sequence;
 
@@ -62,7 +63,9 @@ abstract class LedgerFixture {
           id,
           ++sequence,
           List.of(completions),
-          leases.stream().map(lease -> new Exchange.HeldTask(lease, step, stepMillis)).toList(),
+          leases.stream()
+              .map(lease -> new Exchange.HeldTask(lease, step, stepMillis, maxRunCount))
+              .toList(),
           freeThreadCount,
           0,
           reports,

@@ -87,7 +87,9 @@ final class LedgerTest extends LedgerFixture {
     String id = submitCampaign(listTasks(1));
     assertThat(sendRequest(worker.createRequest(1, false)).leases()).hasSize(1);
     Exchange.Request delayed = worker.createRequest(0, false);
-    assertThat(worker.leaseTask().attempt()).isEqualTo(1);
+    assertThat(worker.leaseTask())
+        .extracting(Lease::attempt, Lease::minRunCount)
+        .containsExactly(1, 0);
     sendRequest(delayed);
     assertThat(other.exchangeTasks(1).leases()).isEmpty();
     assertThat(getStatus(id).activity().retriedTaskCount()).isZero();
@@ -217,6 +219,19 @@ final class LedgerTest extends LedgerFixture {
     ledger.campaigns().pruneCampaigns(Duration.ZERO);
     assertThat(getStatus(id).state()).isEqualTo(CampaignState.FAILED);
     assertThat(submitCampaign("key", 0, null, listTasks(0))).isNotEqualTo(id);
+  }
+
+  @Test
+  void listsCampaignThatStoppedLastFirst() throws InterruptedException {
+    String older = submitCampaign(listTasks(1));
+    Thread.sleep(5);
+    String newer = submitCampaign(listTasks(1));
+    ledger.campaigns().cancelCampaign(newer);
+    Thread.sleep(5);
+    ledger.campaigns().cancelCampaign(older);
+    assertThat(ledger.campaigns().listCampaignsByActivity())
+        .extracting(CampaignStatus::id)
+        .containsSubsequence(older, newer);
   }
 
   @Test

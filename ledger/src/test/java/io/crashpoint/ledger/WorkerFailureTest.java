@@ -118,4 +118,17 @@ final class WorkerFailureTest extends LedgerFixture {
     worker.exchangeTasks(0);
     assertThat(getStatus(id).state()).isEqualTo(CampaignState.ROLLED_BACK);
   }
+
+  @Test
+  void repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade() {
+    submitCampaign("key", 0, Duration.ofSeconds(1), listTasks(1));
+    Lease first = worker.leaseTask();
+    worker.maxRunCount = 3;
+    advanceTime(2, worker);
+    advanceTime(16, other);
+    other.runMerge(listTasks(0));
+    assertThat(other.leaseTask().minRunCount()).isEqualTo(3);
+    assertThat(other.exchangeTasks(0).stoppedTasks()).containsExactly(first.getKey());
+    assertThat(worker.exchangeTasks(0).cancelledTasks()).containsExactly(first.getKey());
+  }
 }

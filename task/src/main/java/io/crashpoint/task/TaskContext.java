@@ -29,6 +29,11 @@ public interface TaskContext {
    */
   void startStep(String description);
 
+  /** Called once before each run of a search; returns false if the task should end instead. */
+  default boolean requestNextRun() {
+    return !isStopRequested();
+  }
+
   /** Returns the steps that the task should record as errors instead of executing them. */
   default List<FailedStep> listFailedSteps() {
     return List.of();

@@ -46,7 +46,7 @@ public record LedgerAudit(
       Acknowledgement.readLog(
           file,
           entry -> {
-            if (entry.campaignId().equals(campaignId) && entry.outcome().isAcknowledged()) {
+            if (entry.campaignId().equals(campaignId)) {
               comparison.compareEntry(entry);
             }
           });
@@ -73,7 +73,7 @@ public record LedgerAudit(
     private final BitSet changed = new BitSet();
     private final Set<Long> missingIds = new HashSet<>();
     private final Set<Long> mergeIds = new HashSet<>();
-    private long conflictCount;
+    private final Set<Long> conflictIds = new HashSet<>();
     private long doubleCountedCount;
     private long repeatedCount;
 
@@ -89,7 +89,9 @@ public record LedgerAudit(
         for (TaskTable.TaskDigest task : page) {
           idBuilder.add(task.taskId());
           digestBuilder.add(task.digest());
-          conflictCount += task.conflict() ? 1 : 0;
+          if (task.conflict()) {
+            conflictIds.add(task.taskId());
+          }
           previousId = task.taskId();
         }
       } while (!page.isEmpty());
@@ -98,6 +100,15 @@ public record LedgerAudit(
     }
 
     void compareEntry(Acknowledgement entry) {
+      if (entry.outcome().isAcknowledged()) {
+        compareResult(entry);
+      } else if (entry.outcome() == CompletionOutcome.CONFLICT) {
+        // The ledger stores no conflict that follows the campaign's end.
+        conflictIds.add(entry.taskId());
+      }
+    }
+
+    private void compareResult(Acknowledgement entry) {
       int index = Arrays.binarySearch(taskIds, entry.taskId());
       if (new TaskKey(entry.campaignId(), entry.taskId()).isMerge()) {
         doubleCountedCount += mergeIds.add(entry.taskId()) ? 0 : 1;
@@ -124,7 +135,7 @@ public record LedgerAudit(
           changed.cardinality() + missingCount,
           doubleCountedCount,
           repeatedCount,
-          conflictCount);
+          conflictIds.size());
     }
   }
 }

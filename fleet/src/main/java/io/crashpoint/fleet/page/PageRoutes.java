@@ -10,7 +10,6 @@ import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -31,21 +30,17 @@ public final class PageRoutes {
     this.ledger = ledger;
   }
 
-  /** Lists the running campaigns, and then the newest that have stopped. */
+  /** Lists the running campaigns, and then the last that have stopped. */
   public void sendCampaignList(Context context) {
     sendPage(
         context,
         "campaigns.jte",
         () -> {
-          List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
+          List<CampaignStatus> campaigns = ledger.campaigns().listCampaignsByActivity();
           long runningCount =
               campaigns.stream().filter(status -> status.state() == CampaignState.RUNNING).count();
           List<CampaignView> views =
               campaigns.stream()
-                  .sorted(
-                      Comparator.comparing(
-                              (CampaignStatus status) -> status.state() != CampaignState.RUNNING)
-                          .thenComparingLong(CampaignStatus::ageMillis))
                   .limit(runningCount + MAX_STOPPED_CAMPAIGN_COUNT)
                   .map(CampaignView::new)
                   .toList();

@@ -33,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -127,6 +128,14 @@ public final class ExecutorMain {
     }
   }
 
+  private ExecutorMessage.Reply sendCall(LongFunction<ExecutorMessage> messageFactory) {
+    long callId = callCount.incrementAndGet();
+    CompletableFuture<ExecutorMessage.Reply> future = new CompletableFuture<>();
+    calls.put(callId, future);
+    sendMessage(messageFactory.apply(callId));
+    return future.join();
+  }
+
   /** Returns this process's CPU time since the last call. */
   private synchronized long takeCpuMillis() {
     long previousMillis = reportedCpuMillis;
@@ -216,6 +225,15 @@ public final class ExecutorMain {
       }
     }
 
+    /** A task of a series is short, so the worker need not count its runs. */
+    @Override
+    public boolean requestNextRun() {
+      return lease.getKey().isInSeries()
+          ? !stopRequested
+          : sendCall(callId -> new ExecutorMessage.RunRequest(callId, lease.getKey())).content()[0]
+              == 1;
+    }
+
     @Override
     public boolean isStopRequested() {
       return stopRequested;
@@ -286,11 +304,8 @@ public final class ExecutorMain {
 
     private byte[] callWorker(ExecutorMessage.Operation operation, byte[] argument)
         throws IOException {
-      long callId = callCount.incrementAndGet();
-      CompletableFuture<ExecutorMessage.Reply> future = new CompletableFuture<>();
-      calls.put(callId, future);
-      sendMessage(new ExecutorMessage.Call(callId, id, operation, argument));
-      ExecutorMessage.Reply reply = future.join();
+      ExecutorMessage.Reply reply =
+          sendCall(callId -> new ExecutorMessage.Call(callId, id, operation, argument));
       if (reply.failureCause() != null) {
         String message = new String(reply.content(), StandardCharsets.UTF_8);
         throw reply.failureCause() == Completion.Cause.WORKER

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ExecutorMessage.Reply.class),
   @JsonSubTypes.Type(ExecutorMessage.Ready.class),
   @JsonSubTypes.Type(ExecutorMessage.Step.class),
+  @JsonSubTypes.Type(ExecutorMessage.RunRequest.class),
   @JsonSubTypes.Type(ExecutorMessage.Call.class),
   @JsonSubTypes.Type(ExecutorMessage.Finish.class)
 })
@@ -49,6 +50,9 @@ sealed interface ExecutorMessage {
   /** From the executor, which has no token: asks for a transfer from or to a coordinator. */
   record Call(long callId, String campaignId, Operation operation, byte[] argument)
       implements ExecutorMessage {}
+
+  /** From the executor: asks whether a task may start a run. The {@link Reply} is one byte. */
+  record RunRequest(long callId, TaskKey key) implements ExecutorMessage {}
 
   /** From the executor: a task has ended. */
   record Finish(Completion completion, long cpuMillis) implements ExecutorMessage {}

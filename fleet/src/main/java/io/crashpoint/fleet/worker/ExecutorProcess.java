@@ -158,10 +158,12 @@ final class ExecutorProcess implements AutoCloseable {
               .ifPresent(task -> task.startStep(step.description()));
         } else if (message instanceof ExecutorMessage.Finish finish) {
           Optional.ofNullable(tasks.get(finish.completion().lease().getKey()))
-              .ifPresent(task -> task.finish.complete(finish));
+              .ifPresent(task -> task.finishTask(finish));
         } else if (message instanceof ExecutorMessage.Call call) {
           campaignIdsByCall.put(call.callId(), call.campaignId());
           callPool.execute(() -> answerCall(call));
+        } else if (message instanceof ExecutorMessage.RunRequest request) {
+          callPool.execute(() -> answerRunRequest(request));
         } else if (message instanceof ExecutorMessage.Ready ready) {
           readiness.complete(ready);
         }
@@ -193,6 +195,16 @@ final class ExecutorProcess implements AutoCloseable {
           "the executor JVM ended with exit status "
               + status
               + " (3 also means out of memory); see the worker's log");
+    }
+  }
+
+  private void answerRunRequest(ExecutorMessage.RunRequest request) {
+    RunningTask task = tasks.get(request.key());
+    try {
+      byte[] answer = {(byte) (task != null && task.requestNextRun() ? 1 : 0)};
+      sendMessage(new ExecutorMessage.Reply(request.callId(), null, answer));
+    } catch (InterruptedException processClosed) {
+      Thread.currentThread().interrupt();
     }
   }
 

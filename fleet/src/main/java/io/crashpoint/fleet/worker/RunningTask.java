@@ -3,6 +3,7 @@ package io.crashpoint.fleet.worker;
 import io.crashpoint.ledger.Completion;
 import io.crashpoint.ledger.Exchange;
 import io.crashpoint.ledger.Lease;
+import io.crashpoint.task.TaskResult;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,11 +21,15 @@ final class RunningTask {
   /** A running task's clock is read twice a second, so a longer gap is a pause of this process. */
   private static final Duration MAX_CLOCK_GAP = Duration.ofSeconds(3);
 
+  /** A task with faster runs is repeated in full, which spares the ledger its run counts. */
+  private static final Duration SLOW_RUN_DURATION = Duration.ofSeconds(1);
+
   final Lease lease;
   final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
   final CompletableFuture<ExecutorMessage.Finish> finish = new CompletableFuture<>();
 
   private final CompletableFuture<Long> cancelNanos = new CompletableFuture<>();
+  private final long leaseNanos = System.nanoTime();
   private String step = "";
   private long clockNanos = System.nanoTime();
   private long stepNanos;
@@ -35,6 +40,9 @@ final class RunningTask {
   private boolean executing;
   private boolean transferring;
   private boolean overdue;
+  private boolean waiting;
+  private int runCount;
+  private int maxRunCount = Exchange.HeldTask.ALL_RUNS;
 
   RunningTask(Lease lease) {
     this.lease = lease;
@@ -45,7 +53,7 @@ final class RunningTask {
     clockNanos += gapNanos;
     if (gapNanos > MAX_CLOCK_GAP.toNanos()) {
       executedNanos = 0;
-    } else {
+    } else if (!waiting) {
       stepNanos += transferring ? 0 : gapNanos;
       executedNanos += executing ? gapNanos : 0;
     }
@@ -82,14 +90,67 @@ final class RunningTask {
   /** See {@link Exchange.CampaignReport#executedMillis}. */
   synchronized long getExecutedMillis() {
     updateClock();
-    return executing && !cancelNanos.isDone()
+    return executing && !waiting && !cancelNanos.isDone()
         ? 1 + TimeUnit.NANOSECONDS.toMillis(executedNanos)
         : 0;
   }
 
+  /**
+   * The bound on the runs takes effect at once if it falls, and in {@link #allowRuns} if it rises.
+   */
   synchronized Exchange.HeldTask describeTask() {
+    String slowStep = isStepSlow() ? step : "";
+    int bound = computeRunBound();
+    maxRunCount = Math.min(maxRunCount, bound);
     return new Exchange.HeldTask(
-        lease, isStepSlow() ? step : "", executing ? TimeUnit.NANOSECONDS.toMillis(stepNanos) : 0);
+        lease,
+        slowStep,
+        executing && !waiting ? TimeUnit.NANOSECONDS.toMillis(stepNanos) : 0,
+        bound);
+  }
+
+  private int computeRunBound() {
+    int count = Math.max(1, runCount);
+    boolean slow = System.nanoTime() - leaseNanos > count * SLOW_RUN_DURATION.toNanos();
+    return slow && !lease.getKey().isInSeries()
+        ? 3 * Integer.highestOneBit(count)
+        : Exchange.HeldTask.ALL_RUNS;
+  }
+
+  /** Applies a bound that the ledger has stored. */
+  synchronized void allowRuns(int storedBound) {
+    maxRunCount = storedBound;
+    notifyAll();
+  }
+
+  /** Waits until the next run may start; returns false if the task should end instead. */
+  synchronized boolean requestNextRun() throws InterruptedException {
+    updateClock();
+    waiting = true;
+    while (runCount >= maxRunCount && !shouldEnd()) {
+      wait();
+    }
+    updateClock();
+    waiting = false;
+    if (shouldEnd()) {
+      return false;
+    }
+    runCount++;
+    return true;
+  }
+
+  private boolean shouldEnd() {
+    return cancelNanos.isDone() || (stopRequest.isDone() && runCount >= lease.minRunCount());
+  }
+
+  /** Drops a result that the cancellation has cut short, since the ledger did not ask for it. */
+  void finishTask(ExecutorMessage.Finish message) {
+    TaskResult result = message.completion().result();
+    if (cancelNanos.isDone() && result != null && result.stopped()) {
+      failTask(Completion.Cause.OTHER_TASK, "the task was cancelled");
+    } else {
+      finish.complete(message);
+    }
   }
 
   /** Does nothing if the step that the ledger meant has ended meanwhile. */
@@ -110,6 +171,9 @@ final class RunningTask {
 
   void requestStop() {
     stopRequest.complete(true);
+    synchronized (this) {
+      notifyAll();
+    }
   }
 
   void cancelTask() {

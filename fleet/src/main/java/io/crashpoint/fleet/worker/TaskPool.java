@@ -87,7 +87,10 @@ final class TaskPool implements AutoCloseable {
                 tasks.values().stream().map(RunningTask::describeTask),
                 completions.stream()
                     .skip(sentCount)
-                    .map(completion -> new Exchange.HeldTask(completion.lease(), "", 0)))
+                    .map(
+                        completion ->
+                            new Exchange.HeldTask(
+                                completion.lease(), "", 0, Exchange.HeldTask.ALL_RUNS)))
             .toList();
     int freeCount = countFreeThreads();
     long waitMillis = tasks.isEmpty() ? IDLE_WAIT_MILLIS : PARTLY_IDLE_WAIT_MILLIS;
@@ -154,6 +157,9 @@ final class TaskPool implements AutoCloseable {
     findTasks(response.stoppedTasks()).forEach(RunningTask::requestStop);
     findTasks(response.cancelledTasks()).forEach(RunningTask::cancelTask);
     findTasks(response.overdueTasks()).forEach(RunningTask::markOverdue);
+    for (Exchange.HeldTask held : request.heldTasks()) {
+      findTasks(List.of(held.lease().getKey())).forEach(task -> task.allowRuns(held.maxRunCount()));
+    }
     for (Lease lease : response.leases()) {
       if (tasks.size() >= getThreadCount()) {
         // The task needs more of the heap.

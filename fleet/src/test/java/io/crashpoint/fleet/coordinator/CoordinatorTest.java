@@ -324,6 +324,22 @@ final class CoordinatorTest {
         .appendLine(log);
     assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
         .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
+
+    new Acknowledgement(
+            Acknowledgement.FORMAT_VERSION,
+            campaignId,
+            0,
+            8,
+            CompletionOutcome.CONFLICT,
+            0,
+            0,
+            0,
+            0)
+        .appendLine(log);
+    assertThat(
+            LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO)
+                .conflictCount())
+        .isOne();
   }
 
   @Test

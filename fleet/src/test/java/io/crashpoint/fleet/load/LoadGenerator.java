@@ -174,7 +174,9 @@ public final class LoadGenerator {
               id,
               ++sequence,
               Stream.ofNullable(completion).toList(),
-              lease == null ? List.of() : List.of(new Exchange.HeldTask(lease, "", 0)),
+              lease == null
+                  ? List.of()
+                  : List.of(new Exchange.HeldTask(lease, "", 0, Exchange.HeldTask.ALL_RUNS)),
               lease == null ? 1 : 0,
               lease == null ? 2_000 : 0,
               reports,

@@ -1,0 +1,49 @@
+package io.crashpoint.fleet.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.ledger.Lease;
+import io.crashpoint.task.Task;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+final class RunningTaskTest {
+  private final RunningTask task =
+      new RunningTask(new Lease("0123456789ab", new Task(0, new byte[0]), 2, 1, List.of(), 2));
+
+  @Test
+  void reportsNoTimeBeforeFirstStep() {
+    task.startLoading();
+    assertThat(task.getExecutedMillis()).isZero();
+    task.startStep("");
+    assertThat(task.getExecutedMillis()).isPositive();
+  }
+
+  @Test
+  void stopsOnlyAfterRunsOfEarlierAttempt() throws InterruptedException {
+    task.requestStop();
+    assertThat(List.of(task.requestNextRun(), task.requestNextRun(), task.requestNextRun()))
+        .containsExactly(true, true, false);
+  }
+
+  @Test
+  void exceedsNoReportedBoundUntilLedgerStoresHigherOne() throws Exception {
+    task.startStep("");
+    task.requestNextRun();
+    while (task.describeTask().maxRunCount() != 3) {
+      Thread.sleep(100);
+    }
+    task.requestNextRun();
+    task.requestNextRun();
+    int bound = task.describeTask().maxRunCount();
+    FutureTask<Boolean> fourthRun = new FutureTask<>(task::requestNextRun);
+    new Thread(fourthRun).start();
+    Thread.sleep(200);
+    assertThat(fourthRun.isDone()).isFalse();
+    task.allowRuns(bound);
+    assertThat(fourthRun.get()).isTrue();
+  }
+}
