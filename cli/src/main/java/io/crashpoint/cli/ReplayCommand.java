@@ -51,7 +51,11 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 /** Runs one schedule again. */
-@Command(name = "replay", description = "Runs one seed or finding file again, exactly.")
+@Command(
+    name = "replay",
+    description = "Runs one seed or finding file again, exactly.",
+    footer =
+        "%nExit status without --bisect: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ReplayCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;

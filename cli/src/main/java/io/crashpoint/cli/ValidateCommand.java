@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
 /** Checks a recorded or exported trace against the model. */
 @Command(
     name = "validate",
-    description = "Checks a recorded trace, which may have gaps, against the protocol model.")
+    description = "Checks a recorded trace, which may have gaps, against the protocol model.",
+    footer = "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ValidateCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;
