@@ -173,6 +173,13 @@ final class IneffectiveKeys {
         && config.getValue(Option.STRATEGY) != Strategy.EXHAUSTIVE) {
       throw entry.createError("has no effect beside sweep, which is always exhaustive");
     }
+    if (option == Option.RUNS
+        && config.getStrategy() == Strategy.RANDOM
+        && config.getLong(Option.RUNS) > config.profiles().size()
+        && config.profiles().stream().allMatch(profile -> profile.scenarioSeed() != null)) {
+      throw entry.createError(
+          "has no effect, because strategy random runs a profile with scenario_seed once");
+    }
     if (option == Option.MIN_RUNS && config.options().containsKey(Option.RUNS)) {
       throw entry.createError("has no effect beside runs; delete one of them");
     }

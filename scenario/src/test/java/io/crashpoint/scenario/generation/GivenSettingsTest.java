@@ -77,6 +77,7 @@ class GivenSettingsTest {
         "{sweep: {nodes: B}, search: {swarm_percent: 5}} | has no effect beside sweep",
         "{steps: [heal], search: {enlarged_percent: 5}} | has no effect without a generated profile",
         "steps: [{crash: {nodes: B, loss: flip-bit}}] | unless disk.model is corrupt",
+        "{runs: 300, scenario_seed: 5, strategy: random} | runs: has no effect",
         "scripted_steps: 1 | has no effect without steps"
       })
   void refusesKeysThatNoRunCanSatisfy(String text, String message) {
