@@ -2,7 +2,8 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`
+- Test: `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`,
+  `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise`
 
 ## Symptom
 
@@ -19,3 +20,6 @@ follow an acknowledgement.
 Both filters compare the disk and the promises. A recovery is cached by its disk, and checked at every point. A recovery that
 fails or violates is never a repeat of another, because the cluster may refute one and confirm the other. That costs more runs on
 a faulty library.
+
+That alone still passed the library with 3 of 8 seeds: the first call after a recovery need not follow the acknowledgement. So a
+recovery that leaves unsynced state also gets a crash after each new promise, until the node owes all that it recovered.

@@ -10,8 +10,10 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SearchState;
+import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
@@ -20,6 +22,7 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +81,25 @@ class SweepCompletenessTest {
         .endsWith(Phase.FOLLOWER);
     assertThat(listFaults(createExecutor(CORRECT, config.formatted(", {write: 9}"))))
         .isEqualTo(faults);
+  }
+
+  @Test
+  void recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise() {
+    LoadedTarget target =
+        TestTargets.addStartHook(
+            directory -> Files.writeString(directory.resolve("unsynced"), "content"));
+    RunExecutor executor =
+        createExecutor(
+            target,
+            "sweep: {nodes: B, phase: follower, recovery: true}\nsteps: [{elect: A}, {write: 3}, {catch_up: B}, {write: 3}]");
+    Schedule crashed = Schedule.createFresh(0, 1).withFault(listFaults(executor).get(0), null);
+
+    RunResult result = executor.executeRun(new RunTask(1, crashed, 1), new SearchState());
+
+    // The first call after the recovery has the occurrence 1.
+    assertThat(result.corpusCandidates())
+        .map(candidate -> candidate.fault().address())
+        .anyMatch(address -> address.phase() != Phase.RECOVERY && address.occurrence() > 1);
   }
 
   private static List<Fault> listFaults(RunExecutor executor) {
