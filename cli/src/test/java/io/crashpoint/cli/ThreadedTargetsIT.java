@@ -61,6 +61,32 @@ class ThreadedTargetsIT {
   }
 
   @Test
+  void jgroupsAdapterKeepsLastVoterAfterInheritedRemoval() {
+    Scenario scenario =
+        createJGroupsScenario(
+            """
+            cluster: {voters: 2, spares: 0}
+            steps:
+              - write: 2
+              - catch_up: all
+              - block: {from: all, to: leader}
+              - change_voters: {to: [A], until: requested}
+              - wait: 20ms
+              - crash: {nodes: all, kind: process-kill}
+              - heal: all
+              - restart: all
+              - wait_for: {event: leadership-start}
+              - change_voters: {to: [B], until: requested}
+              - wait: 1s
+            """);
+
+    assertThat(
+            Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE)
+                .violation())
+        .isNull();
+  }
+
+  @Test
   void attributesAZeroedVoteToItsWriteInsideTheWindowOfAnotherBug() {
     Scenario scenario =
         createJGroupsScenario(

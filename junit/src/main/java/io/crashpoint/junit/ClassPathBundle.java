@@ -49,10 +49,11 @@ final class ClassPathBundle implements AutoCloseable {
             });
     bundle =
         new TargetBundle(
-            annotation.adapter().getName(),
-            List.of(services, packJar(adapter)),
-            packJars(library),
-            packJars(dependencies));
+                annotation.adapter().getName(),
+                List.of(services, packJar(adapter)),
+                List.of(),
+                packJars(dependencies))
+            .withLibraryJars(packJars(library));
   }
 
   TargetBundle getBundle() {

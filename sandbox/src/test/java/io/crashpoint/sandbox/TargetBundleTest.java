@@ -14,6 +14,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TargetBundleTest {
   private static final String LIBRARY_CLASS =
@@ -79,6 +81,17 @@ class TargetBundleTest {
     assertThat(TargetBundle.locate(home, "fixture", List.of(first, copy)).libraryJars()).hasSize(2);
     assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of(first, different)))
         .hasMessageContaining("two versions of " + LIBRARY_CLASS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"adapter", "library"})
+  void rejectsStaleJarInBundle(String componentName) throws IOException {
+    Path directory = home.resolve("targets/fixture").resolve(componentName);
+    FixtureBundle.writeJar(directory.resolve("a-1.0.jar"), Map.of("A.class", new byte[] {1}), 0);
+    FixtureBundle.writeJar(directory.resolve("a-1.1.jar"), Map.of("A.class", new byte[] {2}), 0);
+    assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("a-1.0.jar", "a-1.1.jar", "two versions of A.class");
   }
 
   @Test

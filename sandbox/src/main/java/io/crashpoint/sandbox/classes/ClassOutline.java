@@ -8,19 +8,25 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Reduces a class file to its outline: its declarations and its static initializer. The rewriting
- * of one class reads only the outlines of others, so a changed method body affects no other class.
+ * Reduces a class file to its outline: its declarations, its static initializer and, in an enum,
+ * its constructors. The rewriting of one class reads only the outlines of others, so a changed
+ * method body affects no other class.
  */
 public final class ClassOutline extends ClassVisitor {
-  private ClassOutline(ClassVisitor next) {
+  private final boolean isEnum;
+
+  private ClassOutline(ClassVisitor next, boolean isEnum) {
     super(Opcodes.ASM9, next);
+    this.isEnum = isEnum;
   }
 
   /** Returns {@code classFile} without debug information and without the code of its methods. */
   public static byte[] createOutline(byte[] classFile) {
     ClassWriter writer = new ClassWriter(0);
-    new ClassReader(classFile)
-        .accept(new ClassOutline(writer), ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+    ClassReader reader = new ClassReader(classFile);
+    reader.accept(
+        new ClassOutline(writer, (reader.getAccess() & Opcodes.ACC_ENUM) != 0),
+        ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
     return writer.toByteArray();
   }
 
@@ -32,6 +38,6 @@ public final class ClassOutline extends ClassVisitor {
       @Nullable String signature,
       String @Nullable [] exceptions) {
     MethodVisitor method = super.visitMethod(access, name, descriptor, signature, exceptions);
-    return name.equals("<clinit>") ? method : null;
+    return name.equals("<clinit>") || (isEnum && name.equals("<init>")) ? method : null;
   }
 }

@@ -69,7 +69,7 @@ public final class MonitorCalls {
   public static void timedWait(TimeUnit unit, Object object, long timeout)
       throws InterruptedException {
     if (timeout > 0) {
-      wait(object, Math.max(1, unit.toMillis(timeout)));
+      wait(object, unit.toMillis(timeout), ThreadCalls.getExcessNanos(unit, timeout));
     }
   }
 

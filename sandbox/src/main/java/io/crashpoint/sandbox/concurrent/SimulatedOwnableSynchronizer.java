@@ -21,6 +21,9 @@ public abstract class SimulatedOwnableSynchronizer implements Serializable, Owne
 
   protected final void setExclusiveOwnerThread(@Nullable SimulatedThread thread) {
     owner = thread;
+    if (thread != null && thread.scheduled != null) {
+      thread.scheduled.resetLockWaits();
+    }
   }
 
   protected final @Nullable SimulatedThread getExclusiveOwnerThread() {

@@ -88,8 +88,13 @@ public final class ThreadCalls {
   public static void timedJoin(TimeUnit unit, SimulatedThread thread, long timeout)
       throws InterruptedException {
     if (timeout > 0) {
-      thread.join(Math.max(1, unit.toMillis(timeout)));
+      thread.join(unit.toMillis(timeout), getExcessNanos(unit, timeout));
     }
+  }
+
+  /** Returns the part of {@code timeout} beyond its whole milliseconds. */
+  static int getExcessNanos(TimeUnit unit, long timeout) {
+    return (int) (unit.toNanos(timeout) % NANOS_PER_MILLI);
   }
 
   /** A node is only ever killed, so its hooks never run. */

@@ -2,11 +2,15 @@ package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.ExitDeletions;
+import io.crashpoint.sandbox.runtime.Overrides;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.File;
 import java.io.FileFilter;
 import java.io.FilenameFilter;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -134,7 +138,11 @@ public final class FileCalls {
 
   @Replaces(File.class)
   public static boolean mkdirs(File file) {
-    return !exists(file) && tryCall(file, Files::createDirectories);
+    if (Overrides.hasOverride(file, "exists()Z") ? file.exists() : exists(file)) {
+      return false;
+    }
+    return (Overrides.hasOverride(file, "mkdir()Z") && file.mkdir())
+        || tryCall(file, Files::createDirectories);
   }
 
   @Replaces(File.class)
@@ -142,9 +150,22 @@ public final class FileCalls {
     return applyOrDefault(file, Files::deleteIfExists, false);
   }
 
-  /** Does nothing: a simulated node never exits normally. */
   @Replaces(File.class)
-  public static void deleteOnExit(File file) {}
+  public static void deleteOnExit(File file) {
+    tryCall(
+        file,
+        path -> {
+          ExitDeletions.addPath(path);
+          return path;
+        });
+  }
+
+  @Replaces(File.class)
+  public static URI toURI(File file) throws URISyntaxException {
+    String path = getAbsolutePath(file);
+    return new URI(
+        "file", null, !path.endsWith("/") && isDirectory(file) ? path + "/" : path, null);
+  }
 
   @Replaces(File.class)
   public static boolean renameTo(File file, File destination) {
@@ -161,7 +182,10 @@ public final class FileCalls {
 
   @Replaces(File.class)
   public static File getAbsoluteFile(File file) {
-    return new File(getAbsolutePath(file));
+    return new File(
+        Overrides.hasOverride(file, "getAbsolutePath()Ljava/lang/String;")
+            ? file.getAbsolutePath()
+            : getAbsolutePath(file));
   }
 
   @Replaces(File.class)
@@ -170,8 +194,11 @@ public final class FileCalls {
   }
 
   @Replaces(File.class)
-  public static File getCanonicalFile(File file) {
-    return new File(getCanonicalPath(file));
+  public static File getCanonicalFile(File file) throws IOException {
+    return new File(
+        Overrides.hasOverride(file, "getCanonicalPath()Ljava/lang/String;")
+            ? file.getCanonicalPath()
+            : getCanonicalPath(file));
   }
 
   @Replaces(File.class)

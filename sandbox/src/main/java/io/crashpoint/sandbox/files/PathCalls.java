@@ -75,7 +75,9 @@ public final class PathCalls {
 
   public static boolean isCallerInterrupted() {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
-    return scheduler != null && scheduler.getCurrentThread().isInterrupted();
+    return scheduler == null
+        ? Thread.currentThread().isInterrupted() && Sandbox.isTargetRunning()
+        : scheduler.getCurrentThread().isInterrupted();
   }
 
   @Replaces(Paths.class)

@@ -10,6 +10,7 @@ import static java.nio.file.attribute.PosixFilePermission.OWNER_EXECUTE;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_READ;
 import static java.nio.file.attribute.PosixFilePermission.OWNER_WRITE;
 
+import io.crashpoint.sandbox.runtime.Overrides;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.File;
 import java.nio.file.Files;
@@ -27,7 +28,9 @@ public final class PermissionCalls {
 
   @Replaces(File.class)
   public static boolean setReadable(File file, boolean isAllowed) {
-    return setReadable(file, isAllowed, true);
+    return Overrides.hasOverride(file, "setReadable(ZZ)Z")
+        ? file.setReadable(isAllowed, true)
+        : setReadable(file, isAllowed, true);
   }
 
   @Replaces(File.class)
@@ -40,7 +43,9 @@ public final class PermissionCalls {
 
   @Replaces(File.class)
   public static boolean setWritable(File file, boolean isAllowed) {
-    return setWritable(file, isAllowed, true);
+    return Overrides.hasOverride(file, "setWritable(ZZ)Z")
+        ? file.setWritable(isAllowed, true)
+        : setWritable(file, isAllowed, true);
   }
 
   @Replaces(File.class)
@@ -53,7 +58,9 @@ public final class PermissionCalls {
 
   @Replaces(File.class)
   public static boolean setExecutable(File file, boolean isAllowed) {
-    return setExecutable(file, isAllowed, true);
+    return Overrides.hasOverride(file, "setExecutable(ZZ)Z")
+        ? file.setExecutable(isAllowed, true)
+        : setExecutable(file, isAllowed, true);
   }
 
   @Replaces(File.class)

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskChannel;
+import io.crashpoint.sandbox.runtime.Overrides;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
@@ -64,7 +65,11 @@ public final class StreamCalls {
 
   @Replaces(InputStream.class)
   public static byte[] readAllBytes(InputStream input) throws IOException {
-    return readNBytes(input, Integer.MAX_VALUE);
+    // Unlike InputStream, FileInputStream does not implement this method with readNBytes.
+    return !(input instanceof SimulatedFileInputStream)
+            && Overrides.hasOverride(input, "readNBytes(I)[B")
+        ? input.readNBytes(Integer.MAX_VALUE)
+        : readNBytes(input, Integer.MAX_VALUE);
   }
 
   @Replaces(InputStream.class)
@@ -90,7 +95,9 @@ public final class StreamCalls {
         new FilterInputStream(input) {
           @Override
           public long transferTo(OutputStream output) throws IOException {
-            return StreamCalls.transferTo(input, output);
+            return Overrides.hasOverride(input, "transferTo(Ljava/io/OutputStream;)J")
+                ? input.transferTo(output)
+                : StreamCalls.transferTo(input, output);
           }
         };
     return Files.copy(source, target, options);

@@ -13,6 +13,7 @@ import io.crashpoint.sandbox.concurrent.SimulatedThreadLocal;
 import io.crashpoint.sandbox.concurrent.StrongReferences;
 import io.crashpoint.sandbox.concurrent.ThreadBuilder;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.ClassRemapper;
@@ -28,6 +30,7 @@ import org.objectweb.asm.commons.Remapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -135,16 +138,27 @@ public final class Relocation extends Remapper {
     hideParallelRuns(node);
     for (MethodNode method : node.methods) {
       for (AbstractInsnNode instruction : method.instructions) {
-        if (instruction instanceof MethodInsnNode call
-            && call.owner.equals(COLLECTIONS)
-            && call.name.startsWith("synchronized")) {
+        if (instruction instanceof MethodInsnNode call && createsWrapper(call.owner, call.name)) {
           call.owner = PREFIX + COLLECTIONS;
+        } else if (instruction instanceof InvokeDynamicInsnNode reference) {
+          Arrays.asList(reference.bsmArgs).replaceAll(Relocation::relocateWrapperHandle);
         }
       }
     }
     ClassWriter writer = new ClassWriter(0);
     node.accept(writer);
     return writer.toByteArray();
+  }
+
+  private static boolean createsWrapper(String owner, String methodName) {
+    return owner.equals(COLLECTIONS) && methodName.startsWith("synchronized");
+  }
+
+  private static Object relocateWrapperHandle(Object argument) {
+    return argument instanceof Handle handle && createsWrapper(handle.getOwner(), handle.getName())
+        ? new Handle(
+            handle.getTag(), PREFIX + COLLECTIONS, handle.getName(), handle.getDesc(), false)
+        : argument;
   }
 
   /** Keeps a run from noticing that a parallel run is initializing an object that both share. */

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.classes.ClassOrigin;
+import io.crashpoint.sandbox.classes.SequentialCalls;
 import io.crashpoint.sandbox.ordering.KeyHasher;
 import io.crashpoint.sandbox.relocation.CollectionCopies;
 import io.crashpoint.sandbox.relocation.SynchronizedSubclasses;
@@ -9,6 +10,7 @@ import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.NodeEnvironment;
+import java.lang.reflect.Method;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,8 +126,13 @@ final class CallRewriter extends ClassVisitor {
     }
     String staticDescriptor =
         opcode == Opcodes.INVOKESTATIC ? descriptor : prependReceiver(jdkOwner, descriptor);
-    String runtimeClass = Replacements.findReplacement(jdkOwner, name, staticDescriptor);
-    if (runtimeClass != null) {
+    Method replacement = Replacements.findReplacement(jdkOwner, name, staticDescriptor);
+    if (replacement != null) {
+      boolean isVirtual = opcode == Opcodes.INVOKEVIRTUAL || opcode == Opcodes.INVOKEINTERFACE;
+      String runtimeClass =
+          isVirtual && VirtualCalls.isOverridable(jdkOwner, replacement)
+              ? VirtualCalls.getDispatcherName(jdkOwner)
+              : Type.getInternalName(replacement.getDeclaringClass());
       return next ->
           next.visitMethodInsn(Opcodes.INVOKESTATIC, runtimeClass, name, staticDescriptor, false);
     }
@@ -134,7 +141,9 @@ final class CallRewriter extends ClassVisitor {
         name,
         descriptor,
         allowsThreads
-            || (hasThreads && ReceiverRewriter.usesDefaultExecutor(owner, name, descriptor)))) {
+            || (hasThreads
+                && (name.equals("parallelStream")
+                    || ReceiverRewriter.usesDefaultExecutor(owner, name, descriptor))))) {
       String action =
           "call of "
               + jdkOwner.replace('/', '.')
@@ -147,8 +156,9 @@ final class CallRewriter extends ClassVisitor {
         next.visitMethodInsn(opcode, owner, name, descriptor, ownerIsInterface);
       };
     }
-    return ImplicitArguments.planCall(
-        new MethodInsnNode(opcode, owner, name, descriptor, ownerIsInterface));
+    MethodInsnNode call = new MethodInsnNode(opcode, owner, name, descriptor, ownerIsInterface);
+    Consumer<MethodVisitor> sequentialCall = SequentialCalls.planCall(call);
+    return sequentialCall == null ? ImplicitArguments.planCall(call) : sequentialCall;
   }
 
   static void emitRuntimeCall(MethodVisitor next, Class<?> owner, String name, String descriptor) {

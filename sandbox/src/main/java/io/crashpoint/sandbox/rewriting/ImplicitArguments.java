@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.time.ClockCalls;
+import io.crashpoint.sandbox.time.DateCalls;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
@@ -11,6 +12,8 @@ import org.objectweb.asm.tree.MethodInsnNode;
 /** Passes a clock, time or seed to the calls in which the JDK would otherwise use a real one. */
 final class ImplicitArguments {
   private static final String CLOCK = "Ljava/time/Clock;";
+
+  private static final String ZIP_ENTRY = "Ljava/util/zip/ZipEntry;";
 
   private ImplicitArguments() {}
 
@@ -25,6 +28,13 @@ final class ImplicitArguments {
           ClockCalls.class,
           parameters.equals("()") ? "systemDefaultZone" : "system",
           parameters + CLOCK);
+    }
+    if (call.name.equals("putNextEntry") && parameters.equals("(" + ZIP_ENTRY + ")")) {
+      return next -> {
+        CallRewriter.emitRuntimeCall(
+            next, DateCalls.class, "setDefaultTime", parameters + ZIP_ENTRY);
+        call.accept(next);
+      };
     }
     return switch (call.name.equals("<init>") ? call.owner + parameters : "") {
       case "java/util/Date()" -> passResult(call, ClockCalls.class, "currentTimeMillis", "()J");

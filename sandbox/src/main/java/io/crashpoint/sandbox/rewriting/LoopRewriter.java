@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.classes.LoopShapes;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.Loops;
 import java.util.ArrayList;
@@ -63,14 +64,20 @@ final class LoopRewriter extends ClassVisitor {
         declareCounter(frame.local, counterSlot);
       }
     }
+    List<JumpInsnNode> advancingEdges =
+        backEdges.stream()
+            .filter(jump -> LoopShapes.isAdvancing(jump, backEdges, instructions))
+            .toList();
     for (JumpInsnNode jump : backEdges) {
       int cost = (hasCounter(jump) ? -1 : 1) * estimateIterationCost(jump);
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ILOAD, counterSlot));
       instructions.insertBefore(jump, new IntInsnNode(Opcodes.BIPUSH, cost));
       instructions.insertBefore(
+          jump, new InsnNode(advancingEdges.contains(jump) ? Opcodes.ICONST_1 : Opcodes.ICONST_0));
+      instructions.insertBefore(
           jump,
           new MethodInsnNode(
-              Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "countIteration", "(II)I"));
+              Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "countIteration", "(IIZ)I"));
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ISTORE, counterSlot));
     }
     instructions.insert(new VarInsnNode(Opcodes.ISTORE, counterSlot));

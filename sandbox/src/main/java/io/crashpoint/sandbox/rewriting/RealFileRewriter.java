@@ -115,6 +115,7 @@ final class RealFileRewriter extends CallInstrumenter {
     return hierarchy.isTargetClass(owner)
         ? policy.isUnmodified(owner.replace('/', '.'))
         : !owner.startsWith(Type.getInternalName(FileCalls.class).replaceFirst("\\w+/\\w+$", ""))
+            && !VirtualCalls.isDispatcher(owner)
             && !NAME_USERS.matcher(owner).matches();
   }
 

@@ -11,15 +11,18 @@ import io.crashpoint.sandbox.files.SimulatedFileWriter;
 import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
 import io.crashpoint.sandbox.files.SimulatedStreamWriter;
 import io.crashpoint.sandbox.files.StreamCalls;
+import io.crashpoint.sandbox.files.UrlCalls;
 import io.crashpoint.sandbox.ordering.CollectionClasses;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.SeededCollections;
 import io.crashpoint.sandbox.ordering.SeededIdentityMap;
+import io.crashpoint.sandbox.ordering.SerialFilters;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.random.SimulatedSecureRandom;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.LocaleCalls;
+import io.crashpoint.sandbox.runtime.ManagementCalls;
 import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.SystemProperties;
@@ -40,6 +43,7 @@ import java.text.SimpleDateFormat;
 import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
@@ -90,12 +94,17 @@ final class Replacements {
           "java/util/concurrent/(\\w*ThreadPoolExecutor|ForkJoinPool)\\.<init>",
           "java/util/concurrent/locks/(LockSupport\\.park|Condition\\.await)",
           "java/util/concurrent/Complet\\w+\\.(\\w+Async(?!.*Executor;)|\\w+Timeout|delayedExec)",
-          "java/util/[\\w/]+\\.parallel(Stream)?\\(");
+          "java/util/concurrent/(ForkJoinTask|Recursive\\w+|CountedCompleter)\\.(fork|invokeAll)",
+          "java/util/concurrent/SubmissionPublisher\\.<init>\\(\\)",
+          "java/util/[\\w/]+\\.parallel(Stream|Prefix)?\\(");
 
   /** Matches the calls that reach a real clock, random source, file, socket or process. */
   private static final Pattern EXTERNAL_CALLS =
       compileAlternatives(
-          "java/util/random/RandomGenerator\\.of",
+          "java/util/random/RandomGenerator(\\$\\w+)?\\.(of|getDefault)",
+          "java/util/random/RandomGeneratorFactory\\.(create\\(\\)|getDefault)",
+          "(javax/crypto/Key|java/security/KeyPair)Generator\\.gen",
+          "java/lang/ProcessHandle\\.(of|allProcesses)",
           "java/security/SecureRandom\\.get(Instance|Seed)",
           "java/io/File\\.listRoots",
           "java/nio/file/(FileSystems\\.getFileSystem|Paths\\.get|Path\\.of)",
@@ -106,8 +115,8 @@ final class Replacements {
           "java/net/(MulticastSocket\\.<init>|http/HttpClient\\.new)|javax/net/.*\\.create\\w*Socket",
           "java/lang/(ProcessBuilder\\.start|Runtime\\.exec)");
 
-  /** Maps {@code owner.name(descriptor)} of a replacement to the class that declares it. */
-  private static final Map<String, String> METHODS =
+  /** Maps {@code owner.name(descriptor)} of a replacement to that replacement. */
+  private static final Map<String, Method> METHODS =
       indexMethods(
           ClockCalls.class,
           CollectionClasses.class,
@@ -116,19 +125,30 @@ final class Replacements {
           FileCalls.class,
           HashCodes.class,
           LocaleCalls.class,
+          ManagementCalls.class,
           SeededCollections.class,
           PathCalls.class,
           PermissionCalls.class,
           ProcessCalls.class,
           SimulatedRandom.class,
           StreamCalls.class,
-          SystemProperties.class);
+          SerialFilters.class,
+          SystemProperties.class,
+          UrlCalls.class);
 
   private Replacements() {}
 
-  /** Returns the class that declares the replacement with {@code staticDescriptor}, or null. */
-  static @Nullable String findReplacement(String owner, String name, String staticDescriptor) {
+  /** Returns the replacement with {@code staticDescriptor}, or null. */
+  static @Nullable Method findReplacement(String owner, String name, String staticDescriptor) {
     return METHODS.get(owner + '.' + name + staticDescriptor);
+  }
+
+  static List<Method> listReplacements(String owner) {
+    return METHODS.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(owner + '.'))
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Returns whether a call that has no replacement leaves the simulation. */
@@ -161,8 +181,8 @@ final class Replacements {
                 entry -> Type.getInternalName(entry.getValue())));
   }
 
-  static Map<String, String> indexMethods(Class<?>... runtimeClasses) {
-    Map<String, String> methods = new HashMap<>();
+  static Map<String, Method> indexMethods(Class<?>... runtimeClasses) {
+    Map<String, Method> methods = new HashMap<>();
     for (Class<?> runtimeClass : runtimeClasses) {
       for (Method method : runtimeClass.getDeclaredMethods()) {
         Replaces replaces = method.getAnnotation(Replaces.class);
@@ -172,7 +192,7 @@ final class Replacements {
                   + '.'
                   + method.getName()
                   + Type.getMethodDescriptor(method),
-              Type.getInternalName(runtimeClass));
+              method);
         }
       }
     }

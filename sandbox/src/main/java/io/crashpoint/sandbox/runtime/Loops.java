@@ -10,14 +10,16 @@ public final class Loops {
    * Returns the next value of a method's local counter {@code count}.
    *
    * @param iterationCost an estimate of the work in the loop's body; negated if the loop has a
-   *     counter, and so probably computes instead of waiting for another thread
+   *     counter of type {@code int}
+   * @param isAdvancing whether each iteration moves a counter or a cursor, so that the loop
+   *     probably computes instead of waiting for another thread
    */
-  public static int countIteration(int count, int iterationCost) {
+  public static int countIteration(int count, int iterationCost, boolean isAdvancing) {
     if (count < BATCH_ITERATIONS - 1) {
       return count + 1;
     }
     // If this throws, the counter keeps its value and the method's next back edge throws again.
-    Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost);
+    Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost, isAdvancing);
     return 0;
   }
 }

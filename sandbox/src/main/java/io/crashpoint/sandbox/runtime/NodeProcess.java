@@ -3,10 +3,13 @@ package io.crashpoint.sandbox.runtime;
 /** The threads of the running node. */
 public interface NodeProcess {
   /**
-   * Charges {@code cost} units of a loop; returns false if they count against the task's loop
+   * Charges {@code iterations} of a loop; returns false if they count against the task's loop
    * budget.
+   *
+   * @param iterationCost see {@link Loops#countIteration}
+   * @param isAdvancing see {@link Loops#countIteration}
    */
-  boolean chargeLoop(int cost);
+  boolean chargeLoop(int iterations, int iterationCost, boolean isAdvancing);
 
   /** Notes that the running thread records an event, and so is not in a busy loop. */
   void noteProgress();

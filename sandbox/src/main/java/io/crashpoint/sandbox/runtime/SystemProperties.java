@@ -12,9 +12,21 @@ import org.jspecify.annotations.Nullable;
  * node.
  */
 public final class SystemProperties {
-  /** The directories of the host become the simulated root. */
-  private static final Map<String, String> DIRECTORIES =
-      Map.of("java.io.tmpdir", "/", "user.dir", "/", "user.home", "/");
+  /** The directories of the host become the simulated root, and its locale and zone are fixed. */
+  private static final Map<String, String> HOST_PROPERTIES =
+      Map.of(
+          "java.io.tmpdir",
+          "/",
+          "user.dir",
+          "/",
+          "user.home",
+          "/",
+          "user.language",
+          "en",
+          "user.country",
+          "US",
+          "user.timezone",
+          "UTC");
 
   private SystemProperties() {}
 
@@ -24,7 +36,7 @@ public final class SystemProperties {
     if (name.endsWith("io.netty.maxDirectMemory")) {
       return "0";
     }
-    String sharedValue = DIRECTORIES.getOrDefault(name, System.getProperty(name));
+    String sharedValue = HOST_PROPERTIES.getOrDefault(name, System.getProperty(name));
     JdkGlobals globals = JdkGlobals.getCurrent();
     for (JdkGlobals caller = globals.callerGlobals; caller != null; caller = caller.callerGlobals) {
       if (!Objects.equals(selectValue(caller, name, sharedValue), sharedValue)) {
@@ -76,7 +88,7 @@ public final class SystemProperties {
       return;
     }
     Properties initialProperties = (Properties) System.getProperties().clone();
-    initialProperties.putAll(DIRECTORIES);
+    initialProperties.putAll(HOST_PROPERTIES);
     JdkGlobals globals = JdkGlobals.getCurrent();
     globals.initialProperties = initialProperties;
     globals.properties = properties == null ? (Properties) initialProperties.clone() : properties;

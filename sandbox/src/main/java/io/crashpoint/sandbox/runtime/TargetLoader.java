@@ -9,4 +9,11 @@ public interface TargetLoader {
 
   /** Returns the next number, counted from 1, for the static fields of an isolated class. */
   int allocateFieldsIndex();
+
+  /**
+   * Returns whether {@code type} declares the method with {@code signature}, or inherits it from a
+   * class of the target. Unlike reflection, this does not load the types of other methods, which
+   * may be absent.
+   */
+  boolean hasTargetMethod(Class<?> type, String signature);
 }

@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds cycles of threads in which each waits, without a timeout, for a lock of the next, and locks
- * that a finished task of a pool never released.
+ * that an ended thread or a finished task of a pool never released.
  */
 final class Deadlocks {
   /** A cycle that an interrupt could break must last this long. */
   private static final long CONFIRMATION_MICROS = 10_000_000;
 
   /**
-   * A lock is abandoned if a thread has waited this long for it, and its owner is an idle worker.
+   * A lock is abandoned if a thread has waited this long for it, and its owner has ended or is an
+   * idle worker.
    */
   private static final long ABANDONED_LOCK_MICROS = 1_000_000;
 
@@ -61,15 +62,37 @@ final class Deadlocks {
       }
       ScheduledThread owner = findLockOwner(waiter);
       if (owner != null
-          && owner.waitKind != null
           && waiter.waitStartMicros <= host.getNowMicros() - ABANDONED_LOCK_MICROS
           && scheduler.isIdle()
-          && scheduler.captureStacks(List.of(owner, waiter))
-          && owner.waitsForTask) {
+          && isLockAbandoned(owner, waiter)) {
         host.reportDeadlock(describeThreads(List.of(waiter, owner)));
       }
       scheduleOwnerCheck(waiter);
     }
+  }
+
+  /**
+   * Returns whether {@code owner} has ended or is an idle worker; if so, the stacks are captured.
+   */
+  private boolean isLockAbandoned(ScheduledThread owner, ScheduledThread waiter) {
+    if (owner.isStartedByLibrary && owner.body == null) {
+      // A synchronizer of the library may allow another thread to release it.
+      return waiter.blocker != null
+          && !Sandbox.isTargetClass(waiter.blocker.getClass())
+          && scheduler.captureStacks(List.of(waiter));
+    }
+    // A worker that is preempted in its queue, or waits for a lock there, is not idle.
+    return owner.waitKind != null
+        && owner.waitKind != WaitKind.DELAY
+        && !isWaitingForLock(owner)
+        && scheduler.captureStacks(List.of(owner, waiter))
+        && owner.waitsForTask;
+  }
+
+  private static boolean isTaskWait(StackWalker.StackFrame frame) {
+    String method = frame.getClassName() + '.' + frame.getMethodName();
+    return method.endsWith("concurrent.ThreadPoolExecutor.getTask")
+        || method.endsWith("concurrent.ForkJoinPool.awaitWork");
   }
 
   private void confirmCycle(ScheduledThread thread, long waitCount, boolean hasLasted) {
@@ -163,13 +186,7 @@ final class Deadlocks {
     thread.waitsInterruptibly =
         STACK_WALKER.walk(
             frames -> frames.anyMatch(frame -> frame.getMethodName().endsWith("Interruptibly")));
-    thread.waitsForTask =
-        STACK_WALKER.walk(
-            frames ->
-                frames.anyMatch(
-                    frame ->
-                        frame.getMethodName().equals("getTask")
-                            && frame.getClassName().endsWith("concurrent.ThreadPoolExecutor")));
+    thread.waitsForTask = STACK_WALKER.walk(frames -> frames.anyMatch(Deadlocks::isTaskWait));
     thread.capturedFrames =
         STACK_WALKER.walk(
             frames ->

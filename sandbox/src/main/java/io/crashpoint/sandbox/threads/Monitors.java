@@ -55,12 +55,19 @@ public final class Monitors {
     if (monitor == null || monitor.owner != scheduler.getCurrentThread()) {
       return;
     }
+    boolean hasStarvedEntrant = false;
     if (--monitor.holdCount == 0) {
+      hasStarvedEntrant =
+          !monitor.entrants.isEmpty()
+              && monitor.entrants.stream().anyMatch(ScheduledThread::isStarved);
       releaseMonitor(monitor);
     }
     if (--monitor.useCount == 0) {
       unlinkMonitor(monitor);
       spareMonitor = monitor;
+    }
+    if (hasStarvedEntrant) {
+      scheduler.handOverLock();
     }
   }
 
@@ -122,6 +129,7 @@ public final class Monitors {
       scheduler.blockThread(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
       thread.blocker = null;
     }
+    thread.resetLockWaits();
     monitor.owner = thread;
     monitor.holdCount += holdCount;
   }

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The scheduler's state of one thread, or of one executor whose tasks run on it in turn. */
 public final class ScheduledThread {
+  /** A thread is starved once it has blocked this often in a row for one lock. */
+  private static final int STARVATION_WAIT_COUNT = 3;
+
   final ThreadScheduler scheduler;
   private final int id;
   private String name;
@@ -35,8 +38,12 @@ public final class ScheduledThread {
 
   long earliestMicros;
   int nonPreemptibleDepth;
-  int loopCost;
-  long spinMicros;
+  boolean isPreemptible = true;
+
+  /** False for the thread of an executor, which outlives each of its bodies. */
+  boolean isStartedByLibrary;
+
+  final LoopMeter loopMeter = new LoopMeter();
   boolean stackRequested;
   boolean waitsInterruptibly;
   boolean waitsForTask;
@@ -44,6 +51,8 @@ public final class ScheduledThread {
   private boolean permit;
   private boolean interrupted;
   private long lastCallHash;
+  private @Nullable OwnedLock awaitedLock;
+  private int lockWaitCount;
 
   ScheduledThread(ThreadScheduler scheduler, int id, String name) {
     this.scheduler = scheduler;
@@ -110,7 +119,29 @@ public final class ScheduledThread {
     permit = true;
     if (waitKind == WaitKind.PARK) {
       endWait();
+      if (isStarved()) {
+        scheduler.handOverLock();
+      }
     }
+  }
+
+  /** Counts the wait that begins, if it is for a lock that another thread holds. */
+  void countLockWait() {
+    if (blocker instanceof OwnedLock lock && lock.getOwningThread() != null) {
+      lockWaitCount = lock.equals(awaitedLock) ? lockWaitCount + 1 : 1;
+      awaitedLock = lock;
+    } else {
+      resetLockWaits();
+    }
+  }
+
+  /** Called when this thread acquires a lock. */
+  public void resetLockWaits() {
+    lockWaitCount = 0;
+  }
+
+  boolean isStarved() {
+    return lockWaitCount >= STARVATION_WAIT_COUNT;
   }
 
   public void interrupt() {

@@ -3,14 +3,17 @@ package io.crashpoint.sandbox.threads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the static fields of one incarnation, and initializes each class on its first use. */
 final class StaticFieldTable {
   private final ThreadScheduler scheduler;
   private final Map<Class<?>, Initialization> initializations = new HashMap<>();
+  private final Set<Class<?>> failedTypes = new HashSet<>();
   private @Nullable StaticFields[] initializedFields = new StaticFields[0];
 
   private record Initialization(
@@ -30,6 +33,10 @@ final class StaticFieldTable {
   }
 
   private StaticFields initializeFields(int index, Class<?> type) {
+    if (failedTypes.contains(type)) {
+      throw new NoClassDefFoundError(
+          "Could not initialize class " + type.getName().replace(StaticFields.NAME_SUFFIX, ""));
+    }
     ScheduledThread thread = scheduler.getCurrentThread();
     Initialization running = initializations.get(type);
     if (running != null && running.thread.equals(thread)) {
@@ -46,7 +53,11 @@ final class StaticFieldTable {
     try {
       started.fields.initialize();
     } catch (RuntimeException exception) {
+      failedTypes.add(type);
       throw new ExceptionInInitializerError(exception);
+    } catch (Error error) {
+      failedTypes.add(type);
+      throw error;
     } finally {
       thread.nonPreemptibleDepth--;
       initializations.remove(type);

@@ -37,7 +37,8 @@ public final class ClockCalls {
   public static long nanoTime() {
     NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
-      return TimeUnit.MILLISECONDS.toNanos(environment.getTimeMillis());
+      return TimeUnit.MILLISECONDS.toNanos(environment.getTimeMillis())
+          + (environment instanceof SyncCounter counter ? counter.getInstantSyncCount() : 0);
     }
     return StaticInitializers.isRunning() ? 0 : System.nanoTime();
   }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.TimeZone;
+import java.util.zip.ZipEntry;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the calls in which the JDK itself reads the clock, or the host's zone or locale. */
@@ -65,6 +66,14 @@ public final class DateCalls {
     Calendar calendar = Calendar.getInstance(zone, locale);
     calendar.setTimeInMillis(ClockCalls.currentTimeMillis());
     return calendar;
+  }
+
+  /** Gives {@code entry} the node's time if it has none, before the JDK gives it the host's. */
+  public static ZipEntry setDefaultTime(ZipEntry entry) {
+    if (entry.getTime() == -1) {
+      entry.setTime(ClockCalls.currentTimeMillis());
+    }
+    return entry;
   }
 
   @Replaces(Properties.class)

@@ -28,7 +28,7 @@ final class NodeThreads implements ThreadHost {
 
   @Override
   public long getClockNanos() {
-    return clock.getTimeNanos(queue.getNowMicros());
+    return clock.getTimeNanos(queue.getNowMicros()) + scheduler.getInstantSyncCount();
   }
 
   @Override

@@ -20,6 +20,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** Node A elects itself. One file holds its term, then a line for each entry: "TERM COMMAND". */
 final class FakeNode implements TargetNode {
@@ -101,6 +103,11 @@ final class FakeNode implements TargetNode {
 
   @Override
   public void transferLeadership(int successor) {}
+
+  @Override
+  public CompletionStage<?> stopNode() {
+    return CompletableFuture.completedFuture(null);
+  }
 
   private void saveState() throws IOException {
     lines.set(0, String.valueOf(term));

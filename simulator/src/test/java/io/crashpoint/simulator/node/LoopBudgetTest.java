@@ -82,7 +82,7 @@ class LoopBudgetTest {
 
   private static void runIterations(long iterationCount, int iterationCost) {
     for (long count = 0; count < iterationCount; count += BATCH_ITERATIONS) {
-      Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost);
+      Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost, false);
     }
   }
 

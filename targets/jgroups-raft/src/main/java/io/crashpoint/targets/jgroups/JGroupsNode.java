@@ -143,6 +143,11 @@ final class JGroupsNode implements TargetNode {
       if (missing != 0 && addsAfterJoin && !raft.isInView(name)) {
         return;
       }
+      // The library would remove the last voter, after the removals that an earlier leader
+      // appended.
+      if (missing == 0 && Long.bitCount(members) - raft.countPendingRemovals() <= 1) {
+        return;
+      }
       memberChange =
           callLeader(raft, () -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
     }

@@ -19,12 +19,15 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.concurrent.locks.LockSupport;
 import org.jgroups.Address;
 import org.jgroups.View;
 import org.jgroups.conf.ClassConfigurator;
 import org.jgroups.protocols.raft.FileBasedLog;
 import org.jgroups.protocols.raft.InternalCommand;
+import org.jgroups.protocols.raft.LogEntries;
 import org.jgroups.protocols.raft.LogEntry;
 import org.jgroups.protocols.raft.RAFT;
 import org.jgroups.protocols.raft.Role;
@@ -62,8 +65,21 @@ final class ObservedRaft extends RAFT implements StateMachine {
   private long applyingIndex;
   private boolean commandApplied;
   private @Nullable Configuration snapshotConfiguration;
+
+  /** The indexes of the log's entries that remove a member. */
+  private final NavigableSet<Long> removalIndexes = new TreeSet<>();
+
   private final FileBasedLog fileLog =
       new FileBasedLog() {
+        @Override
+        public long append(long index, LogEntries entries) {
+          long entryIndex = index;
+          for (LogEntry entry : entries) {
+            trackRemoval(entryIndex++, entry);
+          }
+          return super.append(index, entries);
+        }
+
         @Override
         public LogEntry get(long index) {
           applyingIndex = recovered ? applyingIndex : index;
@@ -211,6 +227,25 @@ final class ObservedRaft extends RAFT implements StateMachine {
     return new Configuration(toNodeSet(members()) & ~getProvisionalMembers(), 0, 0);
   }
 
+  private void trackRemoval(long index, LogEntry entry) {
+    if (entry.internal()
+        && entry.length() > 0
+        && entry.command()[entry.offset()] == InternalCommand.Type.removeServer.ordinal()) {
+      removalIndexes.add(index);
+    } else {
+      removalIndexes.remove(index);
+    }
+  }
+
+  /**
+   * Returns the number of removals that are in the log but not yet in {@link #getConfiguration}.
+   */
+  long countPendingRemovals() {
+    return removalIndexes.tailSet(commitIndex(), false).stream()
+        .filter(index -> index <= lastAppended())
+        .count();
+  }
+
   /** A snapshot has no index of its own: the library takes it to end at the log's first entry. */
   RecoveredState readState() throws IOException {
     long firstIndex = log().firstAppended();
@@ -225,6 +260,7 @@ final class ObservedRaft extends RAFT implements StateMachine {
     for (long index = startIndex; index <= lastAppended(); index++) {
       LogEntry entry = readEntry(index);
       if (entry != null) {
+        trackRemoval(index, entry);
         byte[] command =
             entry.length() == 0
                 ? new byte[0]

@@ -1,0 +1,115 @@
+package io.crashpoint.sandbox.threads;
+
+import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reports an escape if the initializer of an enum stores a constant in the static fields of an
+ * isolated class. That initializer runs once for all nodes, so it has only a temporary copy of
+ * those fields. Its other writes are not reported, because they usually fill caches.
+ */
+public final class DiscardedWrites {
+  /** Reaches an element of a collection in a singleton in a static field. */
+  private static final int MAX_DEPTH = 3;
+
+  private final Map<StaticFields, Integer> constantCounts = new LinkedHashMap<>();
+  private int initializerDepth;
+
+  private DiscardedWrites() {}
+
+  /** Called at the start of an enum's initializer. */
+  public static void startDetection() {
+    Sandbox.getCurrent()
+        .getRunState()
+        .getSingletons()
+        .put(DiscardedWrites.class, new DiscardedWrites());
+  }
+
+  /** Reports the first temporary copy that has gained a constant since its initialization. */
+  public static void checkFields() {
+    DiscardedWrites detector = findDetector();
+    if (detector == null || detector.initializerDepth > 0) {
+      return;
+    }
+    detector.constantCounts.forEach(
+        (fields, initialCount) -> {
+          if (countConstants(fields, 0) > initialCount) {
+            Escapes.reportEscape(
+                "the initializer of an enum, which all nodes share, stores a constant in "
+                    + fields.getClass().getName().replace(StaticFields.NAME_SUFFIX, "")
+                    + "; list that class in sharedClasses");
+          }
+        });
+  }
+
+  /** Initializes a temporary copy. Each node repeats that, so its writes are not discarded. */
+  static void initializeFields(StaticFields fields) {
+    DiscardedWrites detector = findDetector();
+    if (detector == null) {
+      fields.initialize();
+      return;
+    }
+    checkFields();
+    detector.initializerDepth++;
+    try {
+      fields.initialize();
+    } finally {
+      detector.initializerDepth--;
+    }
+    detector.constantCounts.put(fields, 0);
+    detector.constantCounts.replaceAll((copy, previous) -> countConstants(copy, 0));
+  }
+
+  private static @Nullable DiscardedWrites findDetector() {
+    return (DiscardedWrites)
+        Sandbox.getCurrent().getRunState().getSingletons().get(DiscardedWrites.class);
+  }
+
+  private static int countConstants(@Nullable Object value, int depth) {
+    if (value instanceof Enum) {
+      return 1;
+    }
+    return value == null || depth == MAX_DEPTH
+        ? 0
+        : listReferents(value).mapToInt(referent -> countConstants(referent, depth + 1)).sum();
+  }
+
+  private static Stream<?> listReferents(Object value) {
+    if (value instanceof Object[] array) {
+      return Arrays.stream(array);
+    } else if (Sandbox.isTargetClass(value.getClass())) {
+      // Parallel runs may be changing an object of a dependency, such as a logger.
+      return value instanceof StaticFields || StaticFields.isIsolated(value.getClass())
+          ? readFields(value).stream()
+          : Stream.empty();
+    } else if (value instanceof Map<?, ?> map) {
+      return Stream.concat(map.keySet().stream(), map.values().stream());
+    }
+    return value instanceof Collection<?> collection ? collection.stream() : Stream.empty();
+  }
+
+  private static List<Object> readFields(Object owner) {
+    List<Object> values = new ArrayList<>();
+    try {
+      for (Field field : owner.getClass().getDeclaredFields()) {
+        if (!Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          values.add(field.get(owner));
+        }
+      }
+    } catch (IllegalAccessException | NoClassDefFoundError unreadableField) {
+      // The type of a field is an absent optional dependency.
+    }
+    return values;
+  }
+}

@@ -1,0 +1,89 @@
+package io.crashpoint.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.sandbox.fixture.SchedulingLibrary;
+import io.crashpoint.sandbox.fixture.SemanticsLibrary;
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs programs on the real JDK and in the sandbox. .ci/file-calls repeats this test on JDK 25. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RealJvmComparisonTest {
+  private static LoadedTarget plainTarget;
+  private static LoadedTarget threadedTarget;
+
+  @BeforeAll
+  static void loadTargets(@TempDir Path home) throws Exception {
+    plainTarget = LoadedTarget.load(FixtureBundle.createBundle(home.resolve("plain")));
+    threadedTarget =
+        LoadedTarget.load(
+            FixtureBundle.createBundle(home.resolve("threaded"), ThreadMode.SIMULATED));
+  }
+
+  @AfterAll
+  static void closeTargets() {
+    plainTarget.close();
+    threadedTarget.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "overrideFileMethods",
+        "overrideStreamMethods",
+        "overrideStore",
+        "lookUpEnumConstant",
+        "triggerInitializers",
+        "useFailedClass",
+        "readFilesInParallel",
+        "getSerialVersion",
+        "filterCollections",
+        "findSystemResource",
+        "readFileByUrl",
+        "callFinalizer"
+      })
+  void returnsResultOfRealJvm(String methodName, @TempDir Path directory) throws Exception {
+    Object expected =
+        SemanticsLibrary.class
+            .getMethod(methodName, String.class)
+            .invoke(null, directory.toString());
+    for (LoadedTarget target : List.of(plainTarget, threadedTarget)) {
+      assertThat(new FixtureNode(1).callMethod(target, "SemanticsLibrary." + methodName, "/"))
+          .as("%s with threads=%s", methodName, target.getThreadMode())
+          .isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "lockWrapperFromMethodReference",
+        "sumParallelStreams",
+        "waitForFractionalTimeout"
+      })
+  void returnsResultOfRealThreads(String methodName) throws Exception {
+    assertThat(new FixtureNode(1).callMethod(threadedTarget, "SchedulingLibrary." + methodName))
+        .isEqualTo(SchedulingLibrary.class.getMethod(methodName).invoke(null));
+  }
+
+  @Test
+  void reportsEscapeIfEnumChangesIsolatedClass(@TempDir Path home) throws Exception {
+    try (LoadedTarget target =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      assertThatThrownBy(
+              () -> new FixtureNode(1).callMethod(target, "SemanticsLibrary.registerInOuterClass"))
+          .hasMessageContainingAll(
+              "stores a constant in " + SemanticsLibrary.class.getName(), "sharedClasses");
+    }
+  }
+}
