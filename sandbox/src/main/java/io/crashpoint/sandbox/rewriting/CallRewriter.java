@@ -83,10 +83,11 @@ final class CallRewriter extends ClassVisitor {
   }
 
   private String getSubclass(String type) {
-    if (CollectionCopies.CLASSES.contains(type)
-        || (hasThreads && SynchronizedSubclasses.CLASSES.contains(type))) {
-      String subclass = Sandbox.RELOCATION_PREFIX + type;
-      return subclass.equals(className) ? type : subclass;
+    String subclass = Sandbox.RELOCATION_PREFIX + type;
+    if (!subclass.equals(className)
+        && (CollectionCopies.CLASSES.contains(type)
+            || (hasThreads && SynchronizedSubclasses.CLASSES.contains(type)))) {
+      return subclass;
     }
     return Replacements.SUBCLASSES.getOrDefault(type, type);
   }

@@ -37,7 +37,7 @@ public final class ExecutorLibrary {
           locked.set(false);
           log.accept("released");
         };
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < 1_000; index++) {
       second.execute(
           () -> {
             first.execute(task);

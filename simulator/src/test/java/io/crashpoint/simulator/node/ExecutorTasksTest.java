@@ -43,7 +43,7 @@ class ExecutorTasksTest {
     try (LoadedTarget target = loadTarget("executors")) {
       for (int seed = 0; seed < 200; seed++) {
         String yaml = "scenario_seed: " + seed + "\nthreads: {preemption: random}\n" + WAIT;
-        assertThat(runProgram(target, "shareSpinLock", yaml)).as("seed %d", seed).hasSize(40);
+        assertThat(runProgram(target, "shareSpinLock", yaml)).as("seed %d", seed).hasSize(2_000);
       }
     }
   }
