@@ -42,6 +42,8 @@ class RealJvmComparisonTest {
         "overrideFileMethods",
         "overrideStreamMethods",
         "overrideStore",
+        "overrideRandomAccess",
+        "closeWriterAfterFailedWrite",
         "lookUpEnumConstant",
         "triggerInitializers",
         "useFailedClass",

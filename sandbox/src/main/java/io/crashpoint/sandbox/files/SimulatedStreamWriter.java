@@ -38,7 +38,9 @@ public class SimulatedStreamWriter extends OutputStreamWriter {
 
     void writePendingBytes() throws IOException {
       if (pendingBytes.position() > 0) {
-        output.write(pendingBytes.array(), 0, pendingBytes.position());
+        // As in the JDK, a failed write leaves the buffer flipped, which drops its bytes.
+        pendingBytes.flip();
+        output.write(pendingBytes.array(), 0, pendingBytes.limit());
         pendingBytes.clear();
       }
     }

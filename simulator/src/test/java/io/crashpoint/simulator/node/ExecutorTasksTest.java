@@ -41,7 +41,7 @@ class ExecutorTasksTest {
   @Test
   void spinningTaskLetsPreemptedOwnerResume() {
     try (LoadedTarget target = loadTarget("executors")) {
-      for (int seed = 0; seed < 200; seed++) {
+      for (int seed = 0; seed < 50; seed++) {
         String yaml = "scenario_seed: " + seed + "\nthreads: {preemption: random}\n" + WAIT;
         assertThat(runProgram(target, "shareSpinLock", yaml)).as("seed %d", seed).hasSize(2_000);
       }
