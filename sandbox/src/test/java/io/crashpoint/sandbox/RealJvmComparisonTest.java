@@ -3,6 +3,7 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.fixture.DivergingLibrary;
 import io.crashpoint.sandbox.fixture.SchedulingLibrary;
 import io.crashpoint.sandbox.fixture.SemanticsLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -52,6 +53,8 @@ class RealJvmComparisonTest {
         "filterCollections",
         "findSystemResource",
         "readFileByUrl",
+        "readTimeOfLogRecord",
+        "registerBean",
         "callFinalizer"
       })
   void returnsResultOfRealJvm(String methodName, @TempDir Path directory) throws Exception {
@@ -71,7 +74,8 @@ class RealJvmComparisonTest {
       strings = {
         "lockWrapperFromMethodReference",
         "sumParallelStreams",
-        "waitForFractionalTimeout"
+        "waitForFractionalTimeout",
+        "awaitEnqueuedReference"
       })
   void returnsResultOfRealThreads(String methodName) throws Exception {
     assertThat(new FixtureNode(1).callMethod(threadedTarget, "SchedulingLibrary." + methodName))
@@ -87,5 +91,30 @@ class RealJvmComparisonTest {
           .hasMessageContainingAll(
               "stores a constant in " + SemanticsLibrary.class.getName(), "sharedClasses");
     }
+  }
+
+  /** Expects the failure of the comparison; see journal/bugs/remaining-jdk-differences.md. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "compareSingletonOfEnum",
+        "findNameThatEnumStored",
+        "yieldInFiniteLoop",
+        "closeChannelOfStream",
+        "deserializeMethodReference",
+        "findEqualListOfEnums",
+        "testForWeakMap"
+      })
+  void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
+      throws Exception {
+    Object expected =
+        DivergingLibrary.class
+            .getMethod(methodName, String.class)
+            .invoke(null, directory.toString());
+    Object actual =
+        new FixtureNode(1).callMethod(threadedTarget, "DivergingLibrary." + methodName, "/");
+    assertThatThrownBy(
+            () -> assertThat(actual).isEqualTo(expected), "expected the failure of %s", methodName)
+        .isInstanceOf(AssertionError.class);
   }
 }

@@ -10,7 +10,7 @@ import java.lang.ref.WeakReference;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
-/** Replaces what depends on the garbage collector: nothing is ever cleared, enqueued or cleaned. */
+/** Replaces what depends on the garbage collector: it never clears, enqueues or cleans anything. */
 @SuppressWarnings({"UnusedVariable", "FieldCanBeLocal"}) // The fields keep the referents reachable.
 public final class StrongReferences {
   private StrongReferences() {}
@@ -18,6 +18,7 @@ public final class StrongReferences {
   /** Replaces {@link WeakReference}. */
   public static class Weak<T> extends WeakReference<T> {
     private final @Nullable T referent;
+    private final @Nullable ReferenceQueue<?> queue;
 
     public Weak(@Nullable T referent) {
       this(referent, null);
@@ -26,12 +27,19 @@ public final class StrongReferences {
     public Weak(@Nullable T referent, @Nullable ReferenceQueue<? super T> queue) {
       super(referent, queue);
       this.referent = referent;
+      this.queue = queue;
+    }
+
+    @Override
+    public boolean enqueue() {
+      return notifyQueue(queue, super.enqueue());
     }
   }
 
   /** Replaces {@link SoftReference}. */
   public static class Soft<T> extends SoftReference<T> {
     private final @Nullable T referent;
+    private final @Nullable ReferenceQueue<?> queue;
 
     public Soft(@Nullable T referent) {
       this(referent, null);
@@ -40,16 +48,29 @@ public final class StrongReferences {
     public Soft(@Nullable T referent, @Nullable ReferenceQueue<? super T> queue) {
       super(referent, queue);
       this.referent = referent;
+      this.queue = queue;
+    }
+
+    @Override
+    public boolean enqueue() {
+      return notifyQueue(queue, super.enqueue());
     }
   }
 
   /** Replaces {@link PhantomReference}. */
   public static class Phantom<T> extends PhantomReference<T> {
     private final @Nullable T referent;
+    private final @Nullable ReferenceQueue<?> queue;
 
     public Phantom(@Nullable T referent, @Nullable ReferenceQueue<? super T> queue) {
       super(referent, queue);
       this.referent = referent;
+      this.queue = queue;
+    }
+
+    @Override
+    public boolean enqueue() {
+      return notifyQueue(queue, super.enqueue());
     }
   }
 
@@ -83,10 +104,28 @@ public final class StrongReferences {
   @Replaces(ReferenceQueue.class)
   public static @Nullable Reference<?> remove(ReferenceQueue<?> queue, long timeoutMillis)
       throws InterruptedException {
-    Reference<?> reference = queue.poll();
-    if (reference == null) {
-      SimulatedThread.sleep(timeoutMillis == 0 ? Long.MAX_VALUE : timeoutMillis);
+    MonitorCalls.enterMonitor(queue);
+    try {
+      Reference<?> reference = queue.poll();
+      if (reference == null) {
+        MonitorCalls.wait(queue, timeoutMillis);
+        reference = queue.poll();
+      }
+      return reference == null && timeoutMillis == 0 ? remove(queue, 0) : reference;
+    } finally {
+      MonitorCalls.exitMonitor(queue);
     }
-    return reference;
+  }
+
+  /**
+   * If {@code isEnqueued}, wakes a thread that waits for {@code queue}. Returns {@code isEnqueued}.
+   */
+  private static boolean notifyQueue(@Nullable ReferenceQueue<?> queue, boolean isEnqueued) {
+    if (queue != null && isEnqueued) {
+      MonitorCalls.enterMonitor(queue);
+      MonitorCalls.notify(queue);
+      MonitorCalls.exitMonitor(queue);
+    }
+    return isEnqueued;
   }
 }

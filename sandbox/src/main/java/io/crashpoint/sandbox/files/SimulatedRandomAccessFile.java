@@ -5,15 +5,18 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.crashpoint.disk.DiskChannel;
+import io.crashpoint.sandbox.runtime.Overrides;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
+import java.io.EOFException;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.channels.NonWritableChannelException;
@@ -24,8 +27,22 @@ import org.jspecify.annotations.Nullable;
 /** Replaces {@link RandomAccessFile}. As in Java 17, it writes a number one byte at a time. */
 public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeable {
   private final SimulatedFileDescriptor descriptor;
-  private final DataInputStream input;
+  private final SimulatedFileInputStream input;
+  private final DataInputStream numberInput;
   private final SimulatedFileOutputStream output;
+
+  /** Passes each byte of a number through a subclass's {@code read()}, as Java 17 does. */
+  private final class SingleByteInput extends InputStream {
+    @Override
+    public int read() throws IOException {
+      return SimulatedRandomAccessFile.this.read();
+    }
+
+    @Override
+    public int read(byte[] bytes, int offset, int length) throws IOException {
+      return super.read(bytes, offset, Math.min(length, 1));
+    }
+  }
 
   public SimulatedRandomAccessFile(String name, String mode) throws FileNotFoundException {
     this(new File(name), mode);
@@ -36,7 +53,9 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
   }
 
   private SimulatedRandomAccessFile(SimulatedFileDescriptor descriptor) {
-    input = new DataInputStream(new SimulatedFileInputStream(descriptor));
+    input = new SimulatedFileInputStream(descriptor);
+    numberInput =
+        new DataInputStream(Overrides.hasOverride(this, "read()I") ? new SingleByteInput() : input);
     this.descriptor = descriptor;
     output = new SimulatedFileOutputStream(descriptor);
   }
@@ -104,12 +123,19 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
 
   @Override
   public void readFully(byte[] bytes) throws IOException {
-    input.readFully(bytes);
+    readFully(bytes, 0, bytes.length);
   }
 
   @Override
   public void readFully(byte[] bytes, int offset, int length) throws IOException {
-    input.readFully(bytes, offset, length);
+    int readCount = 0;
+    do {
+      int count = read(bytes, offset + readCount, length - readCount);
+      if (count < 0) {
+        throw new EOFException();
+      }
+      readCount += count;
+    } while (readCount < length);
   }
 
   /** Stops at the end of the file, and moves back to it from beyond, as the JDK does. */
@@ -134,57 +160,57 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
 
   @Override
   public boolean readBoolean() throws IOException {
-    return input.readBoolean();
+    return numberInput.readBoolean();
   }
 
   @Override
   public byte readByte() throws IOException {
-    return input.readByte();
+    return numberInput.readByte();
   }
 
   @Override
   public int readUnsignedByte() throws IOException {
-    return input.readUnsignedByte();
+    return numberInput.readUnsignedByte();
   }
 
   @Override
   public short readShort() throws IOException {
-    return input.readShort();
+    return numberInput.readShort();
   }
 
   @Override
   public int readUnsignedShort() throws IOException {
-    return input.readUnsignedShort();
+    return numberInput.readUnsignedShort();
   }
 
   @Override
   public char readChar() throws IOException {
-    return input.readChar();
+    return numberInput.readChar();
   }
 
   @Override
   public int readInt() throws IOException {
-    return input.readInt();
+    return numberInput.readInt();
   }
 
   @Override
   public long readLong() throws IOException {
-    return input.readLong();
+    return numberInput.readLong();
   }
 
   @Override
   public float readFloat() throws IOException {
-    return input.readFloat();
+    return numberInput.readFloat();
   }
 
   @Override
   public double readDouble() throws IOException {
-    return input.readDouble();
+    return numberInput.readDouble();
   }
 
   @Override
   public String readUTF() throws IOException {
-    return input.readUTF();
+    return DataInputStream.readUTF(this);
   }
 
   @Override

@@ -30,6 +30,7 @@ import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.sandbox.time.DateCalls;
 import io.crashpoint.sandbox.time.SimulatedCalendar;
 import io.crashpoint.sandbox.time.SimulatedDateFormat;
+import io.crashpoint.sandbox.time.SimulatedLogRecord;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
@@ -47,6 +48,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.logging.LogRecord;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,8 @@ final class Replacements {
           Map.of(
               GregorianCalendar.class,
               SimulatedCalendar.class,
+              LogRecord.class,
+              SimulatedLogRecord.class,
               SimpleDateFormat.class,
               SimulatedDateFormat.class,
               OutputStreamWriter.class,
