@@ -40,6 +40,7 @@ The tree is stored as one branch a term, so a prefix test walks terms, not entri
   does not, the next apply or read fails.
 - **A commit in the leader's own term is required before a joint change too.** Only single-server changes are known to be
   unsafe without it, so this is stricter than necessary. The three bundled libraries all wait for it.
+  Release 0.4.0 [dropped that requirement](bugs/joint-change-before-own-term-commit.md).
 
 ## The bounded search found a hole
 
