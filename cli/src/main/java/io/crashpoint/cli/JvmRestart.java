@@ -1,10 +1,8 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.campaign.CampaignInputs;
-import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.campaign.task.TaskCodec;
-import io.crashpoint.launcher.LauncherProcess;
 import io.crashpoint.report.Usage;
 import io.crashpoint.sandbox.TargetBundle;
 import java.io.IOException;
@@ -53,14 +51,14 @@ final class JvmRestart {
     }
   }
 
-  /** Stores {@code state} for the second JVM, and reserves {@code output} for it. */
-  static void saveState(SavedState state, OutputDirectory output) throws IOException {
+  /** Stores {@code state} for the second JVM. */
+  static void saveState(SavedState state, Path outputDirectory) throws IOException {
     Files.write(
         state.copyDirectory().resolve(INPUTS_FILE_NAME),
         new TaskCodec().encodeValue(state.resolved()));
     Usage usage = state.usage();
     Files.write(
-        output.getPath().resolve(USAGE_FILE_NAME),
+        outputDirectory.resolve(USAGE_FILE_NAME),
         Stream.of(
                 usage.elapsedSeconds(),
                 usage.cpuSeconds(),
@@ -68,7 +66,6 @@ final class JvmRestart {
                 state.copyDirectory())
             .map(String::valueOf)
             .toList());
-    output.reserveFor(LauncherProcess.findProcess().orElse(ProcessHandle.current()));
   }
 
   /** Reads and removes what {@link #saveState} stored. */

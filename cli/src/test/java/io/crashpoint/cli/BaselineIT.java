@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.sandbox.TargetBundle;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -184,8 +185,11 @@ class BaselineIT {
     launcher.writeFile(
         "first/summary.json",
         "{\"version\": 1, \"target\": \"raft\", \"findings\": [{\"id\": \"%s\"}]}".formatted(id));
+    // A pass on the build that a finding names proves nothing.
+    String buildId = TargetBundle.locate(Main.getHome(), "raft", List.of()).computeBuildId();
     launcher.writeFile(
-        "first/findings/" + id + ".yaml", CRASH.formatted(id, "no-such-file", "write"));
+        "first/findings/" + id + ".yaml",
+        CRASH.formatted(id + ", build: " + buildId, "log/N.log", "data-sync"));
 
     launcher
         .runCommand("check", "idle.yaml", "--baseline", "first", "--output", "second")

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +83,23 @@ class FailureStatusIT {
         .assertStatus(3);
 
     assertThat(launcher.readSummary("out").get("verdict").asText()).isEqualTo("error");
+  }
+
+  @Test
+  void aCampaignWaitsForTheJvmOfAKilledCommand() throws Exception {
+    CompletableFuture<Launcher.Result> check;
+    // This holds the lock for no running command, as such a JVM does.
+    try (OutputDirectory output = new OutputDirectory(directory)) {
+      check =
+          CompletableFuture.supplyAsync(
+              () ->
+                  new Launcher(directory)
+                      .runCommand("check", "--runs", 1, "--output", output.getPath()),
+              task -> new Thread(task).start());
+      Thread.sleep(3_000);
+    }
+
+    check.get().assertStatus(0);
   }
 
   @Test

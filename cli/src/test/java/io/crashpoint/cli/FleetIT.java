@@ -355,7 +355,7 @@ final class FleetIT {
             "resumed");
     // The resume file is written from the fifth second, which the pause lets pass.
     TestFleet.waitUntil("the campaign has results", () -> fleet.countRuns("resumed") > 0);
-    TestFleet.sendSignal("STOP", List.of(interrupted.toHandle()));
+    TestFleet.sendSignal("STOP", TestFleet.listTree(interrupted.toHandle()));
     assertThat(launcher.runCommand("check", "--output", "resumed").assertStatus(2).errors())
         .contains("another campaign");
     launcher
@@ -363,7 +363,7 @@ final class FleetIT {
         .assertStatus(0);
     Thread.sleep(5_000);
     long pausedRunCount = fleet.countRuns("resumed");
-    TestFleet.sendSignal("CONT", List.of(interrupted.toHandle()));
+    TestFleet.sendSignal("CONT", TestFleet.listTree(interrupted.toHandle()));
     TestFleet.waitUntil(
         "more tasks have finished", () -> fleet.countRuns("resumed") > pausedRunCount + 16);
     interrupted.destroyForcibly().waitFor();
