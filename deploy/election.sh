@@ -10,11 +10,19 @@ source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
 start_time_sql="extract(epoch FROM pg_postmaster_start_time())::text"
 state_sql="coalesce(substring(pg_read_file('crashpoint.state', 0, 100, true) FROM '^' || $start_time_sql || ' (\\w+)'), 'unconfirmed')"
 
+# A suspect directory may be a torn copy, or an intact one that holds the last copy of a commit. So it
+# is never confirmed, and wins an election only if its log is later than all others.
+is_trusted_sql="(pg_stat_file('crashpoint.suspect', true) IS NULL)"
+
+# True on a primary once a standby has the whole log of the previous timeline.
+# shellcheck disable=SC2034 # The scripts that source this one use it.
+has_replica_sql="EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn > coalesce(pg_last_wal_replay_lsn(), '0/0'))"
+
 # Extends a file and syncs the log, so it fails on a full disk and times out on a hung one.
 # shellcheck disable=SC2034 # The scripts that source this one use it.
 commit_probe_sql="CREATE TEMPORARY TABLE commit_probe ON COMMIT DROP AS SELECT 1"
 
-# read_state INDEX: prints confirmed, unconfirmed, forced or forced_alone.
+# read_state INDEX: prints confirmed, unconfirmed, forced, forced_alone, or for a primary replicated.
 read_state() {
   query_member "$1" -c "SELECT $state_sql"
 }
@@ -33,19 +41,21 @@ write_state() {
 
 # read_position INDEX CANDIDATE_INDEX: prints a standby's state, and its timeline and log position
 # as one string that sorts in log order. Fails while that position is not final: the standby still
-# replays its own log, or could acknowledge a commit of the previous primary.
+# replays its own log, could acknowledge a commit of the previous primary, or may yet be promoted. Two
+# promotions from one log would choose the same timeline.
 read_position() {
-  local candidate_host candidate_port output state timeline position
+  local candidate_host candidate_port output state is_trusted timeline position
   IFS=: read -r candidate_host candidate_port _ <<<"${members[$2]}"
   output=$(query_member "$1" -c "
-    SELECT $state_sql FROM pg_stat_activity
+    SELECT $state_sql, $is_trusted_sql::int FROM pg_stat_activity
     WHERE backend_type = 'startup' AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')
+      AND ($1 = $2 OR pg_stat_file('crashpoint.promoting', true) IS NULL)
       AND ($1 = $2 OR current_setting('primary_conninfo') = ''
         OR strpos(current_setting('primary_conninfo') || ' ', 'host=$candidate_host port=$candidate_port ') > 0)" \
     -c IDENTIFY_SYSTEM) || return
   [[ $output == *$'\n'* ]] || return
-  IFS='|' read -r state _ timeline position _ <<<"${output/$'\n'/|}"
-  printf '%s %08X%08X%08X\n' "$state" "$timeline" "0x${position%/*}" "0x${position#*/}"
+  IFS='|' read -r state is_trusted _ timeline position _ <<<"${output/$'\n'/|}"
+  printf '%s %08X%08X%08X%s\n' "$state" "$timeline" "0x${position%/*}" "0x${position#*/}" "$is_trusted"
 }
 
 # check_election CANDIDATE_INDEX: succeeds if the candidate has every acknowledged commit. Otherwise

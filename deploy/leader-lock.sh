@@ -1,5 +1,5 @@
 # Patroni's leader key in etcd, through the API that its driver uses. Source it after load_store.
-source "$(dirname "${BASH_SOURCE[0]}")/common.sh"
+# shellcheck shell=bash
 etcd_driver=$(choose_etcd_driver)
 etcd_addresses=$(list_addresses 4)
 leader_key=/crashpoint/ledger/leader
@@ -41,5 +41,14 @@ release_leader_lock() {
     run_etcd_transaction "value(\"$leader_key\") = \"$1\"" "del $leader_key"
   else
     call_etcd_v2 rm --with-value "$1" "$leader_key"
+  fi
+}
+
+# The holder of the leader lock creates this key again.
+delete_bootstrap_claim() {
+  if [[ $etcd_driver == etcd3 ]]; then
+    call_etcd "$etcd_addresses" del "${leader_key%/*}/initialize"
+  else
+    call_etcd_v2 rm "${leader_key%/*}/initialize"
   fi
 }

@@ -8,8 +8,12 @@ from patroni.__main__ import main
 from patroni.dcs.etcd import Etcd, EtcdClient
 from patroni.dcs.etcd3 import Etcd3, Etcd3Client
 from patroni.ha import Ha
+from patroni.postgresql import Postgresql
+from patroni.postgresql.rewind import Rewind
 
 CONFIG_DIRECTORY = Path(__file__).parent
+DATA_DIRECTORY = CONFIG_DIRECTORY.parent / "postgres"
+PROMOTION_MARKER = DATA_DIRECTORY / "crashpoint.promoting"
 Method = Callable[..., Any]
 
 
@@ -19,6 +23,10 @@ def wrap_method(owner: type, name: str, wrapper: Method) -> None:
         sys.exit(f"this Patroni version is not supported: it has no {owner.__name__}.{name}")
     method = getattr(owner, name)
     setattr(owner, name, lambda *arguments, **options: wrapper(method, *arguments, **options))
+
+
+def run_check(script_name: str) -> bool:
+    return subprocess.call(["bash", CONFIG_DIRECTORY / script_name, CONFIG_DIRECTORY]) == 0
 
 
 def return_false(*arguments: Any, **options: Any) -> bool:
@@ -39,9 +47,25 @@ def read_from_quorum(read: Method, client: EtcdClient, key: str, **options: Any)
 
 def bootstrap_only_empty_store(bootstrap: Method, ha: Ha) -> Any:
     """Patroni would create a new database whenever this member and etcd are both empty."""
-    if ha.cluster.is_unlocked() and subprocess.call(["bash", CONFIG_DIRECTORY / "check-bootstrap", CONFIG_DIRECTORY]) != 0:
+    if ha.cluster.is_unlocked() and not run_check("check-bootstrap"):
         return "waiting for a primary to clone, or for all members to report an empty disk"
     return bootstrap(ha)
+
+
+def promote_with_marker(promote: Method, server: Postgresql, *arguments: Any, **options: Any) -> Any:
+    """The marker keeps this member out of other elections, however long Patroni pauses after check-promotion."""
+    PROMOTION_MARKER.touch()
+    try:
+        return promote(server, *arguments, **options)
+    finally:
+        if server.role in ("promoted", "master", "primary"):
+            (DATA_DIRECTORY / "crashpoint.suspect").unlink(missing_ok=True)
+        else:
+            PROMOTION_MARKER.unlink(missing_ok=True)
+
+
+def rewind_only_replicated_log(execute: Method, *arguments: Any) -> Any:
+    return run_check("check-rewind") and execute(*arguments)
 
 
 if __name__ == "__main__":
@@ -53,4 +77,7 @@ if __name__ == "__main__":
     # postgres-wrapper names the synchronous standbys, whatever Patroni's stored configuration says.
     wrap_method(Ha, "is_synchronous_mode", return_false)
     wrap_method(Ha, "bootstrap", bootstrap_only_empty_store)
+    wrap_method(Postgresql, "promote", promote_with_marker)
+    wrap_method(Rewind, "execute", rewind_only_replicated_log)
+    PROMOTION_MARKER.unlink(missing_ok=True)
     main()

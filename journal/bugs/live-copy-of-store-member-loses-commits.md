@@ -14,8 +14,8 @@ A disk was judged only by its log position. The copy replayed from the later che
 
 ## Fix
 
-`check-data-directory` records two file times that no tool copies. A directory with other times, no `backup_label` and no clean shutdown is not started.
-A member of three clones once the others answer; an only member refuses, and names the cause.
+`check-data-directory` marks a directory as suspect if its file times show a copy, and it has no `backup_label` and no clean shutdown.
+A member of three clones once the others commit without it; an only member refuses, and names the cause.
+The first version [discarded intact directories](intact-directory-discarded-after-chown.md), and [missed a restore in place](in-place-restore-starts-torn-copy.md).
 
-Cloning after every unclean stop was rejected: a power loss would discard all three disks. The cost is that a consistent file copy of a killed server is
-refused too, until its identity file is deleted. Copies made under 0.3.0 have no identity, and a copy during which the server was stopped looks clean.
+Cloning after every unclean stop was rejected: a power loss would discard all three disks. Copies made under 0.3.0 have no identity, and a copy during which the server was stopped looks clean.

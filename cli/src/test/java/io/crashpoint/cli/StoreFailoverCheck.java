@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.cli.TestStore.Roles;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,60 @@ final class StoreFailoverCheck {
       store.killMembers(primary);
       store.commitAndAudit();
     }
+  }
+
+  @Test
+  void electsNobodyWhilePromotionIsPaused() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int primary = store.startStore().primary();
+      int winner = pauseNextPromotion(store, primary);
+      store.startMembers(primary);
+      store.waitForLog(primary, "waits for member" + winner + ",");
+      assertThat(findPrimary(store)).isEqualTo(-1);
+      TestFleet.sendSignal("CONT", store.findPatroni(winner));
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void keepsFormerPrimaryLogUntilThirdMemberHasIt() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int primary = store.startStore().primary();
+      // A record that reaches no standby makes the logs diverge.
+      store.runShell(
+          "kill -STOP "
+              + store.queryPrimary("SELECT string_agg(pid::text, ' ') FROM pg_stat_replication"));
+      store.queryPrimary("SET synchronous_commit = local; CREATE TABLE diverged ()");
+      int winner = pauseNextPromotion(store, primary);
+      int third = 3 - primary - winner;
+      List<ProcessHandle> paused =
+          store.listProcesses(third).stream().filter(process -> !isEtcd(process)).toList();
+      TestFleet.sendSignal("STOP", paused);
+      TestFleet.sendSignal("CONT", store.findPatroni(winner));
+      store.startMembers(primary);
+      store.waitForLog(primary, "the rewind waits");
+      TestFleet.sendSignal("CONT", paused);
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  /**
+   * Kills {@code primary}, and returns the winner, whose Patroni is paused after check-promotion.
+   */
+  private int pauseNextPromotion(TestStore store, int primary) throws Exception {
+    store.runShell(
+        """
+        install -d -m 777 hook
+        for script in store-?/run-patroni/check-promotion; do
+          echo "if mkdir $PWD/hook/once; then kill -STOP \\$PPID; mkdir $PWD/hook/once/\\$2; fi" >>$script
+        done
+        """);
+    store.killMembers(primary);
+    File once = directory.resolve("hook/once").toFile();
+    TestFleet.waitUntil("a standby wins", () -> once.exists() && once.list().length == 1);
+    return Integer.parseInt(once.list()[0]);
   }
 
   private static boolean isEtcd(ProcessHandle process) {

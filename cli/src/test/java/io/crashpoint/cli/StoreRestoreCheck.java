@@ -81,12 +81,15 @@ final class StoreRestoreCheck {
   void startsFromOneLogOnlyIfDataLossIsAccepted() throws Exception {
     try (TestStore store = new TestStore(directory, 3)) {
       Roles roles = store.startStore();
-      // The member rejoins etcd with an id that its empty disk will not derive.
+      // The member rejoins etcd with an id that its damaged disk will not derive.
       store.killMembers(roles.synchronous());
       store.startMembers(roles.synchronous());
       store.waitUntilReady();
       store.killMembers(0, 1, 2);
-      store.runShell("rm -rf store-" + roles.synchronous() + "; truncate -s 0 patroni-?.log");
+      store.runShell(
+          "truncate -s 0 patroni-?.log; cd store-"
+              + roles.synchronous()
+              + "; rm -r etcd postgres/global/pg_control");
       store.startMembers(roles.primary(), roles.synchronous());
       store.waitForLog(roles.primary(), "waits for member" + roles.asynchronous() + ",");
 
@@ -120,7 +123,8 @@ final class StoreRestoreCheck {
 
   @ParameterizedTest
   @CsvSource({
-    "cp -a postgres copy && rm -r postgres && mv copy postgres, is a file copy of a server",
+    "cp -a postgres copy && rm -r postgres && mv copy postgres, may be a file copy",
+    "touch -r postgres/global/pg_control postgres/global/pg_control, may be a file copy",
     "dd if=/dev/zero of=postgres/global/pg_control count=1 conv=notrunc, has a wrong checksum"
   })
   void clonesMemberWithUnusableDirectory(String diskCommand, String expectedCause)
@@ -130,14 +134,55 @@ final class StoreRestoreCheck {
       store.killMembers(0, 1, 2);
       store.runShell("cd store-" + standby + " && " + diskCommand);
       Path movedDirectory = directory.resolve("store-" + standby + "/postgres.damaged");
-      store.startMembers(standby);
-      store.waitForLog(standby, expectedCause);
-      store.waitForLog(standby, "keeps its data directory");
-      assertThat(movedDirectory).doesNotExist();
-
-      store.startMembers((standby + 1) % 3, (standby + 2) % 3);
+      store.startMembers(0, 1, 2);
       store.waitUntilReady();
+      store.waitForLog(standby, expectedCause);
       assertThat(movedDirectory).exists();
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void electsSuspectDirectoryThatAloneHasEveryCommit() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = store.startStore();
+      store.killMembers(roles.asynchronous());
+      store.commitArtifacts();
+      store.killMembers(roles.primary(), roles.synchronous());
+      store.runShell(
+          "chmod -R u+r store-%s; rm -r store-%s".formatted(roles.primary(), roles.synchronous()));
+      store.startMembers(0, 1, 2);
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void onlyMemberAcceptsNewAttributesButRefusesFileCopy() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.killMembers(0);
+      store.runShell("chmod -R u+r store-0");
+      store.startMembers(0);
+      store.commitAndAudit();
+      store.killMembers(0);
+      store.runShell(
+          "cp -a store-0 copy; timeout 60 "
+              + TestStore.locateScript("run-postgres")
+              + " config/store 0 copy &>output; true");
+      assertThat(directory.resolve("output")).content().contains("is a file copy");
+    }
+  }
+
+  @Test
+  void repeatsInterruptedFirstStart() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      store.runShell(
+          "source "
+              + TestStore.locateScript("common.sh")
+              + "; install -d -o postgres store-0; \"${run_prefix[@]}\" $postgres_bin/initdb store-0/postgres");
+      store.startStore();
       store.commitAndAudit();
     }
   }

@@ -38,6 +38,7 @@ class WriteCallsTest {
     "writeNumberAndText, 1 1 1 1 6",
     "useFileWriter, 8192 8192 3616",
     "useStreamWriter, 8192 8192 3616",
+    "useChannelWriter, 8192 8192 3616",
     "copyStream, 8192 8192 3616",
     "useChannelOfStream, 3",
     "repeatMappedStores, 1 4096 4096 4096 4096 4096"

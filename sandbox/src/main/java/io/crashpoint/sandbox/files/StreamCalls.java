@@ -8,12 +8,14 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.CopyOption;
 import java.nio.file.Files;
@@ -123,6 +125,22 @@ public final class StreamCalls {
     return input.getClass() == SimulatedFileInputStream.class
         ? ((SimulatedFileInputStream) input).getChannel()
         : Channels.newChannel(input);
+  }
+
+  @Replaces(Channels.class)
+  public static Writer newWriter(WritableByteChannel channel, String charsetName) {
+    return newWriter(channel, Charset.forName(charsetName));
+  }
+
+  @Replaces(Channels.class)
+  public static Writer newWriter(WritableByteChannel channel, Charset charset) {
+    return newWriter(channel, charset.newEncoder(), -1);
+  }
+
+  @Replaces(Channels.class)
+  public static Writer newWriter(
+      WritableByteChannel channel, CharsetEncoder encoder, int bufferBytes) {
+    return Channels.newWriter(channel, encoder, bufferBytes < 0 ? BUFFER_BYTES : bufferBytes);
   }
 
   private static long copyBytes(InputStream input, OutputStream output, long maxBytes)

@@ -1,0 +1,17 @@
+# A torn copy that was restored in place was started
+
+- State: fixed
+- Found by: an independent model tester of the fixes
+- Test: `StoreRestoreCheck.clonesMemberWithUnusableDirectory`
+
+## Symptom
+
+After `rsync --inplace`, the member became the primary with 0 of 100 rows.
+
+## Cause
+
+The restore kept the control file's inode, and skipped `PG_VERSION`.
+
+## Fix
+
+A control file whose change time differs from its modification time is suspect too.
