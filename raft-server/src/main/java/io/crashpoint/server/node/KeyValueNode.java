@@ -16,17 +16,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation of a node. It records the same events as the simulator, at the same points. */
 public final class KeyValueNode {
-  private static final long SNAPSHOT_POLL_MILLIS = 5;
+  private static final long TRANSFER_ELECTION_TIMEOUTS = 3;
   private static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   /** Message, call and command ids. A random start keeps them unique even if all disks are lost. */
@@ -38,6 +38,7 @@ public final class KeyValueNode {
   private final ProtocolExecutor protocolExecutor;
   private final KeyValueStore store;
   private final MemoryLimits limits;
+  private final Duration transferInterval;
   private final RaftNode raftNode;
 
   /** Starts recovery from {@code nodeDirectory}, which is never formatted here. */
@@ -53,6 +54,8 @@ public final class KeyValueNode {
     this.recorder = recorder;
     protocolExecutor = new SerialExecutor("protocol", failure::complete);
     this.limits = limits;
+    transferInterval =
+        Duration.ofMillis(TRANSFER_ELECTION_TIMEOUTS * settings.electionTimeoutMillis());
     messageCapacity = new Semaphore(limits.getMessageQueueBytes());
     store =
         new KeyValueStore(
@@ -169,19 +172,9 @@ public final class KeyValueNode {
         .thenApply(KeyValueStore::decodeResult);
   }
 
-  /**
-   * Blocks the apply executor until the snapshot of {@code capturedIndex} is saved. Behind a slow
-   * snapshot, the library then limits its backlog, and the log stops growing. It polls the status,
-   * which fails once the node stops, because the failure callback waits for this executor.
-   */
   @SuppressWarnings("FutureReturnValueIgnored") // A failed snapshot stops the node.
   private void requestSnapshot(long capturedIndex) {
-    while (raftNode
-        .getStatus()
-        .handle((status, cause) -> cause == null && status.snapshotIndex() < capturedIndex)
-        .join()) {
-      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SNAPSHOT_POLL_MILLIS));
-    }
+    SnapshotWaiter.waitForSnapshot(raftNode, capturedIndex, transferInterval);
     raftNode.takeSnapshot();
   }
 }
