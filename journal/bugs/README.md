@@ -1,0 +1,281 @@
+# Bugs
+
+Open bugs come first. `./build-index >README.md` writes this page.
+
+| Bug | State | Test |
+|---|---|---|
+| [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | open | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
+| [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | open | `known-bugs/canary-task-ignores-priority/repro` |
+| [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | open | `known-bugs/costly-run-is-not-shrunk/repro` |
+| [Another cluster's node directory from before 0.4.0 is accepted](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
+| [`check --attach` of a campaign of 0.2.0 writes no `summary.json`](migrated-attach-writes-no-summary.md) | open | `known-bugs/migrated-attach-writes-no-summary/repro` |
+| [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | open | `SignatureIT.twoBugsHaveTwoSignatures` |
+| [A muted bug returns under another signature](muted-bug-returns-as-new.md) | open | `SignatureIT.oneBugHasOneSignature` |
+| [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
+| [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
+| [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
+| [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
+| [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
+| [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
+| [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
+| [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
+| [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
+| [One client makes every node run out of heap at each start](all-nodes-exhaust-heap-before-507.md) | fixed | `MemoryLimitIT.refusesPutsWithoutSnapshotAndAfterRestart` |
+| [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
+| [`fleet audit` refused a log of 0.2.0 with a retried batch](audit-rejects-acknowledgement-log-of-0.2.0.md) | fixed | `AcknowledgementTest.readsRetriedBatchOfVersion1` |
+| [`fleet audit` missed a conflict after the verdict](audit-skips-late-conflict.md) | fixed | `CoordinatorTest.auditFindsLostAndDoubleCountedResults` |
+| [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
+| [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
+| [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
+| [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
+| [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
+| [A busy worker filled its disk with copies of a native library](busy-executor-is-never-replaced.md) | fixed | `FleetTest.replacesExecutorThatIsNeverIdle` |
+| [A worker accepted a heap that the default campaign exhausts](c1-accepted-heap-is-exhausted.md) | fixed | `MemoryBudgetTest`, `FleetTest.keepsTaskThatExhaustsSmallHeap` |
+| [`call_in_recovery` passed without a recovery](call-in-recovery-without-restart.md) | fixed | `ScriptMonitorTest.callInRecoveryNeedsARestart` |
+| [A campaign took the results of one with other inputs](campaign-key-omits-inputs.md) | fixed | `BaselineChainIT.theKeyCoversTheTimeLimitAndTheContentOfTheCanary` |
+| [A bug of the earlier build caught any canary](canary-caught-by-earlier-build.md) | fixed | `CanaryIT.ignoresMutedFindingsAndTheBugsOfAnEarlierBuild` |
+| [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
+| [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
+| [`System.nanoTime` did not advance across a sync](clock-stands-still-in-sync.md) | fixed | `ExecutorTasksTest.clockAdvancesAcrossSync` |
+| [A closed directory stream still returned its entries](closed-directory-stream-lists.md) | fixed | `DirectoryStreamTest.iteratesLazilyAsOnTheRealFileSystem` |
+| [The settings in `cluster.json` have no defaults](cluster-settings-have-no-defaults.md) | fixed | `ClusterDirectoryTest.appliesDefaultsOfOmittedSettings`, `namesCauseOfInvalidFile` |
+| [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
+| [Concurrent large requests make the leader run out of heap](concurrent-large-writes-exhaust-heap.md) | fixed | `MemoryLimitIT.answersLargestRequestOnEachConnection`, `HttpConnectionTest.largeRequestWaitsForPermitOrGets503` |
+| [Simultaneous submissions exhausted a coordinator's heap](concurrent-uploads-exhaust-coordinator-heap.md) | fixed | `CoordinatorTest.refusesUploadsBeyondCapacityButRenewsStoredArtifact` |
+| [A node reported its confirmation before it was durable](confirmed-before-durable.md) | fixed | `LostVoterTest.reportedConfirmationSurvivesCrash` |
+| [A conflict during the last merge was dropped](conflict-during-last-merge.md) | fixed | `WorkerFailureTest.mergesConflictThatArrivesDuringLastMerge` |
+| [`check` gave up without trying the healthy coordinator](contact-timeout-skips-healthy-coordinator.md) | fixed | `CoordinatorTest.triesEveryCoordinatorBeforeGivingUp` |
+| [A coordinator stayed unavailable after the only store member's disk was replaced](coordinator-never-recovers-on-replaced-store.md) | fixed | `HealthTest.recoversAfterLedgerIsReplacedByEmptyDatabase` |
+| [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
+| [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
+| [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
+| [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
+| [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVoterOrLearnerIsAbandoned` |
+| [`DeclaredStore` lost flushed calls after a failed sync](declared-store-drops-flushed-calls.md) | fixed | `DeclaredStoreTest.keepsACallThatIsFlushedAfterAFailure` |
+| [Rewriting changed the default `serialVersionUID`](default-serial-version-hides-upgrade-bug.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
+| [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
+| [A deposed leader confirmed outdated voters](deposed-leader-confirms-stale-voters.md) | fixed | `RequestOutcomeTest.deposedLeaderDoesNotConfirmItsConfiguration` |
+| [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |
+| [Below claim level `log`, a second vote after a replaced disk passed](double-vote-after-lost-disk-passes-below-log.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteWithoutALogUnlessALaterEntryMayBeSaved` |
+| [A jar that took over 60 s never arrived](download-restarts-every-minute.md) | fixed | `HttpTransferTest.outlastsTimeoutWhileBytesArrive` |
+| [Time without any execution used up the time limit](downtime-consumes-time-limit.md) | fixed | `WorkerFailureTest.countsNoTimeOfOutageOrSilentWorkerOrWaitingTask` |
+| [One `DSYNC` write made the whole file durable](dsync-write-syncs-whole-file.md) | fixed | `SynchronousWriteTest.syncsOnlyItsOwnPages` |
+| [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
+| [What an enum's constructor stored in another class was discarded](enum-registry-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.reportsEscapeIfEnumChangesIsolatedClass` |
+| [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
+| [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
+| ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
+| [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
+| [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
+| [`--disk-output` did not say that a native store has no files](exported-disk-lacks-native-log.md) | fixed | `ReplayOutputIT.exportSaysThatNativeStoreHasNoFiles` |
+| [`--fail-fast` dropped an ongoing finding from the baseline](fail-fast-drops-ongoing-finding.md) | fixed | `BaselineChainIT.failFastKeepsAnOngoingFindingBesideANewOne` |
+| [A campaign lost its directory between its two JVMs](fail-fast-releases-output-lock.md) | fixed | `FailureStatusIT.aReservedOutputDirectoryRefusesAnotherCampaign` |
+| [`--fail-fast` ended before the reruns](fail-fast-skips-reruns.md) | fixed | `BaselineChainIT.failFastWaitsForTheReruns` |
+| [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
+| [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
+| [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
+| [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
+| [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [`fleet runs` printed runs that were never made](fleet-runs-differs-for-stopped-task.md) | fixed | `FleetTaskRunnerIT.aStoppedTaskWithEnlargedRunsCanBeRepeated` |
+| [`fleet up` exited when one store member had an empty disk](fleet-up-exits-on-replaced-store-disk.md) | fixed | `ProcessSupervisorTest.restartsChildThatExitsOnceBeforeItIsReady` |
+| [etcd found no quorum from old or empty disks](force-store-start-fails-with-old-or-empty-disk.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted`, `startsFromBackupsOfOneMemberAtATime` |
+| [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
+| [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
+| [A node that was ever one of two voters could vote twice after a lost disk](former-pair-excuses-double-vote.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteAfterAPairHasGrown` |
+| [A coordinator read from a former primary](former-primary-answers-reads.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
+| [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
+| [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
+| [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
+| [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
+| [A file that grew while it was read was reported as damaged](growing-file-reported-as-damaged.md) | fixed | `TraceReadingTest.stopsAtTheFirstEndOfAGrowingFile` |
+| [The search crashed nodes with `faults.crashes: 0`](guided-runs-ignore-zero-crashes.md) | fixed | `RequiredRunsTest.zeroCrashesTurnGuidedCrashesOff`, `GivenSettingsTest.noStepHasAFaultWhoseCountIsZero` |
+| [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
+| [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
+| [`HEAD` requests skipped the health check and the token](head-request-skips-health-and-token.md) | fixed | `CoordinatorTest.answersHeadRequestsLikeGet` |
+| [Without threads, the library saw the checker's heap size](heap-size-leaks-without-threads.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants` |
+| [A wait for a worker's heap used up the time limit](heap-wait-consumes-time-limit.md) | fixed | `WorkerFailureTest.countsNoTimeOfOutageOrSilentWorkerOrWaitingTask` |
+| [The host's locale and zone reached the library](host-locale-and-zone-leak.md) | fixed | `HostIndependenceTest.jdkUsesFixedLocaleAndZoneWhileTargetIsLoaded` |
+| [The page's replay command omitted an edited library](html-replay-omits-edited-library.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
+| [A slow or hung follower exhausted the leader's heap](hung-follower-disk-exhausts-leader-heap.md) | fixed | `BacklogTest` |
+| [A leader whose disk hangs stops applying, and stays the leader](hung-leader-disk-blocks-apply-without-step-down.md) | fixed | `SnapshotWaiterTest` |
+| [A leader with a hung disk blocked two healthy voters](hung-leader-disk-blocks-healthy-majority.md) | fixed | `BacklogTest.leaderThatCannotReadTheSnapshotForItsQuorumStepsDown`, `leaderWithHungDiskStepsDown` |
+| [A hung or full disk on the primary stopped the store](hung-primary-disk-stops-store.md) | fixed | `StoreFailoverCheck.replacesPrimaryThatCannotWrite`, `HealthTest.failsWhileLedgerReadsButCannotWrite` |
+| [With a hung trace disk, a node does not stop on SIGTERM](hung-trace-disk-blocks-exit.md) | fixed | `TraceRecorderTest.stopsWaitingForBlockedOutput` |
+| [A saved finding made the repaired library inconclusive](idle-crash-step-blocks-fixed.md) | fixed | `FindingEvidenceIT.aStepThatInjectsNothingOnTheFaultyBuildIsNotRequiredOfTheFixedOne` |
+| [Idle forwarding connections use up the leader's limit](idle-forwarding-connections-block-leader.md) | fixed | `HttpApiIT.leavesConnectionsOfLeaderFreeAfterForwardedBurst` |
+| [The idle timeout closes a connection during an upload](idle-timeout-closes-active-upload.md) | fixed | `HttpConnectionTest.restartsTimeoutWhenUploadBegins` |
+| [`validate` took quadratic time in ignored vote requests](ignored-vote-requests-quadratic.md) | fixed | none, as no test asserts a speed |
+| [A torn copy that was restored in place was started](in-place-restore-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [A crash window was reported as needing a power loss](incidental-power-loss-in-shrunk-run.md) | fixed | `AttributionIT.windowsOfOneBugAreOneGroupAndNeedNoPowerLoss` |
+| [Included files used up `--time-limit`](include-consumes-time-limit.md) | fixed | `BaselineChainIT.noOtherTaskUsesTheTimeLimitOfTheSearch` |
+| [A step that failed in every repetition passed](incomplete-step-in-cycle-passes.md) | fixed | `ClusterRunTest.stepThatCompletesInNoRepetitionPreventsAPass` |
+| [An install sweep omitted the end of the install](install-phase-ends-early.md) | fixed | `SweepCompletenessTest.installSweepIncludesTheCallsThatCloselyFollowThePhase` |
+| [After `chown -R`, a crashed store member discarded or refused its own files](intact-directory-discarded-after-chown.md) | fixed | `StoreRestoreCheck.electsSuspectDirectoryThatAloneHasEveryCommit`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy` |
+| [A newer PostgreSQL client package made every member discard its data](intact-store-moved-aside-as-damaged.md) | fixed | `StoreRestoreCheck.keepsDataDirectoryWithoutServerPrograms` |
+| [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
+| [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
+| [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | `StoreRestoreCheck.repeatsInterruptedFirstStart` |
+| [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | `StoreFailoverCheck.keepsFormerPrimaryLogUntilThirdMemberHasIt` |
+| [An interrupted voter change leaves a learner](interrupted-voter-change-leaves-learner.md) | fixed | `InterruptedVoterChangeIT`, `LearnerRemoverTest` |
+| [`javac` failed with the library's jar on the class path](javac-fails-against-raft-jar.md) | fixed | `ClassPathTest.javacFindsNoSourcesOfTheLibrary` |
+| [A joint change before the leader's first commit was reported as unsafe](joint-change-before-own-term-commit.md) | fixed | `ModelSearchTest.keepsThePromisesWithAJointChangeBeforeTheFirstCommit` |
+| [JUnit passed without the user's workload](junit-drops-workload.md) | fixed | `ClassPathBundleTest.findsAWorkloadThatOnlyTheLoaderOfTheTestSees`, `CheckedInputsIT.aCopyOfTheLibraryOnTheModulePathIsNotChecked` |
+| [`check` refused a finding of the JUnit extension](junit-finding-refused-by-saved-findings.md) | fixed | `CheckedInputsIT.aSavedFindingMayNameItsTargetByTheAdapterClassAsJUnitDoes` |
+| [JUnit ran another adapter than the annotated one](junit-ignores-annotated-adapter.md) | fixed | `TargetBundleTest.prefersTheDeclarationsOfTheAdapterToThoseOfTheLibrary` |
+| [A JVM that could not start exited as a violation](jvm-start-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
+| [A worker with `-verbose:gc` hung](jvm-stdout-hangs-worker.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput` |
+| [A kill split the baseline between two directories](kill-splits-baseline.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
+| [A killed monitor of a store member was never restarted](killed-monitor-is-not-restarted.md) | fixed | `StoreFailoverCheck.electsPrimaryAfterMonitorsAreKilled` |
+| [A killed child JVM removed a finding](killed-replay-jvm-drops-finding.md) | fixed | `CheckedInputsIT.aKilledChildJvmIsReplaced`, `BaselineChainIT.noFailedTaskRemovesAFinding` |
+| [A file copy of a former only voter leads beside the grown group](l1-old-only-voter-leads-alone.md) | fixed | `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest` |
+| [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest.treatsCopyAsRestoredUntilConfirmed` |
+| [A failed run lost the other runs of its task](l6-failed-task-loses-violations.md) | fixed | `FleetTaskRunnerIT.aFailedRunCostsNoOtherRun`, `FleetTest.completesTaskWithoutStepThatEndsItsJvm`, `LedgerTest.retriesFailureOnOtherWorkerAndFinallyAlone` |
+| [A restored ledger went unnoticed after the workers restarted](l7-restored-ledger-unnoticed.md) | fixed | `FleetTest.noticesRestoredLedgerAfterWorkerRestart`, `WorkerFailureTest.noticesRestoredLedgerThatHasCountedPastLostRevision` |
+| [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
+| [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
+| [A follower that stored its leader in place of its vote got `double-vote`](leader-stored-in-place-of-vote.md) | fixed | `ModelSearchTest.keepsThePromisesWhenALeaderReplacesAVote`, `LegalBehaviourTest` |
+| [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
+| [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
+| [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
+| [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
+| [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
+| [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
+| [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
+| [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
+| [A SQLite migration needed twice the documented space](migration-needs-twice-the-ledger-size.md) | fixed | `LedgerFileTest.storesLargeTransactionOnlyOnce` |
+| [Keys without effect were accepted](min-runs-ignored-beside-runs.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
+| [A thread never got a monitor that its owner kept retaking](monitor-starvation-is-permanent.md) | fixed | `SchedulingTest.waiterGetsLockThatOwnerKeepsRetaking` |
+| [A muted finding hid a probe's other violation](muted-finding-clears-deferred-violation.md) | fixed | `ViolationReviewTest.confirmsEveryViolationOfOneSymptom` |
+| [A new bug was counted as ongoing](new-bug-shown-as-ongoing.md) | fixed | `VerdictPropertyTest.ongoingFindingDoesNotHideANewOneOfItsGroup` |
+| [`Channels.newChannel` of a file stream was no `FileChannel`](new-channel-of-file-stream-skips-sync.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
+| [Two nodes ran on one directory](no-lock-on-data-directory.md) | fixed | `DirectoryLockTest.refusesSecondNodeInThisProcessAndInAnother` |
+| [A restart needed space for a copy of the last segment](no-restart-on-nearly-full-disk.md) | fixed | `LastBatchRecoveryTest.repairsUnacknowledgedBatchWithoutCopyingTheSegment` |
+| [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.refusesDirectoryOfAnotherCluster` |
+| [A gap weakened several rules until the next restart](old-gaps-weaken-rules.md) | fixed | `RuleInvarianceTest.keepsTheVerdictWithADistantGap` |
+| [With `on_apply`, a node could use any voters since its last snapshot](on-apply-accepts-any-old-voters.md) | fixed | `ConfigurationOnApplyTest` |
+| [With `on_apply`, one dropped event turned the quorum rules off](on-apply-gap-disables-quorum-rules.md) | fixed | `ConfigurationOnApplyTest.checksCommitsAfterAGap` |
+| [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
+| [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
+| [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `ClusterRunTest.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
+| [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
+| [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [`Package.getImplementationVersion` was null](package-version-is-null.md) | fixed | `HostIndependenceTest.packageHasVersionOfItsJar` |
+| [A long campaign left the list page when it stopped](page-omits-just-stopped-campaign.md) | fixed | `LedgerTest.listsCampaignThatStoppedLastFirst` |
+| [Some parallel operations ran the library on real threads](parallel-streams-run-on-real-threads.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
+| [One partial line made `fleet audit` refuse a log for ever](partial-log-line-blocks-audit.md) | fixed | `AcknowledgementTest.readsRecordsAroundOneThatIsCutAnywhere` |
+| [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.enlargedShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
+| [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledTimeoutTest.countsSampledTimeButNotAPause` |
+| [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | `StoreFailoverCheck.resumedPrimaryDoesNotTakeFreeLock` |
+| [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | `StoreFailoverCheck.electsNobodyWhilePromotionIsPaused` |
+| [A node connects to itself on a stopped peer's port](peer-self-connection-blocks-restart.md) | fixed | `PeerConnectionsTest` (the proof of the role `SENDER`) |
+| [17 pipelined requests get no response](pipelined-requests-get-no-response.md) | fixed | `HttpConnectionTest.suspendsReadingAndAnswersAllPipelinedRequests` |
+| [Tests with real processes collide on ports](port-probe-fails-concurrent-bind.md) | fixed | `FreePortsTest.neverProbesPortThatAnotherLauncherReserved` |
+| [A preempted pool worker was reported as a deadlock](preempted-pool-worker-called-deadlock.md) | fixed | `SchedulingTest.workerPreemptedInItsQueueIsNoDeadlock` |
+| [The commands of `previous/report.html` failed](previous-report-does-not-replay.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
+| [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
+| [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
+| [`RandomAccessFile.writeLong` was one atomic call](random-access-file-writes-merged.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
+| [A failed first read gave another trace on another JDK](read-fault-depends-on-jdk.md) | fixed | `ReplayOutputIT.traceOmitsLengthOfFailedRead` |
+| [An echo of an earlier disk made a confirmed node lost](readded-voters-stop-group.md) | fixed | `LostVoterTest.echoOfEarlierDiskDoesNotMakeConfirmedNodeLost` |
+| [The checker's process id reached the library](real-process-id-leaks.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants`, `HostIndependenceTest.reportsEscape` |
+| [A rebuilt jar was saved in place of the checked one](rebuilt-jar-saved-as-build.md) | fixed | `CheckedInputsIT.aJarThatIsRebuiltDuringTheCampaignIsNeitherCheckedNorSaved` |
+| [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
+| [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
+| [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
+| [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
+| [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
+| [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
+| [A system property reached the search, but not the child JVM](replay-jvm-lacks-system-properties.md) | fixed | `CheckedInputsIT.aSystemPropertyReachesTheChildJvmAndThePrintedCommands`, `BaselineChainIT.aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun` |
+| [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
+| [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
+| [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
+| [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
+| [`RESTORED` was forgotten if recovery did not finish](restored-mode-lost-in-recovery.md) | fixed | `LostVoterTest.restoredModeSurvivesFailedRecovery` |
+| [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
+| [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
+| [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
+| [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
+| [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex` |
+| [A campaign passed without running a script](scripted-profile-never-runs.md) | fixed | `RequiredRunsTest.scriptWithASmallWeightIsRun`, `RequiredRunsTest.scenarioThatExceedsTheRunCountPreventsAPass` |
+| [A sweep skipped second crashes after new promises](second-crash-ignores-new-promises.md) | fixed | `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`, `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise` |
+| [The first JVM moved the baseline that the second one needed](second-jvm-loses-baseline.md) | fixed | `JvmRestartIT.theSecondJvmKeepsADownloadedBaselineInItsOutputDirectory` |
+| [The seed of an error lacked its probe's second crash](seed-of-failed-probe-passes.md) | fixed | `ProbeEnvironmentTest.seedOfAnErrorIncludesTheSecondCrashOfItsProbe` |
+| [A node that started from a peer's data hid unsafe voter changes](seeded-node-hides-unsafe-voter-change.md) | fixed | `TraceStartTest.checksTheEntriesThatANewNodeCopiedFromAPeer` |
+| [Without `preVote`, a voter that could not receive prevented every election](send-only-voter-blocks-elections.md) | fixed | `ElectionAvailabilityTest.voterThatCannotReceiveRaisesItsTermOnceWithoutPreVote` |
+| [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
+| [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExcuseTest.onlyItsRemainderEndsTheExcuseOfAShortWrite` |
+| [Connections that send nothing use up the file descriptors](silent-connections-bypass-limit.md) | fixed | `NodeListenerTest` |
+| [One dropped event excused a node's next election](single-gap-excuses-next-election.md) | fixed | `UnorderedQuorumTest.boundsHiddenVotesByTheGapLength` |
+| [`repeat_cycle` with one repetition checked nothing](single-repetition-skips-leak-check.md) | fixed | `ClusterRunTest.singleRepetitionOfACycleFindsALeak` |
+| [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
+| [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
+| [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
+| [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
+| [`--snapshot-bytes` changed the number of chunks in silence](snapshot-bytes-changes-chunk-count.md) | fixed | `ReplayIT.findingWithAnotherNumberOfChunksIsNoPass` |
+| [An unusual snapshot source wrote an unreadable snapshot, or hung the node](snapshot-source-breaks-snapshot.md) | fixed | `RequestOutcomeTest.snapshotOfSourceThatLowersTheLimitIsReadable`, `sourceThatNeverAdvancesStopsTheNode` |
+| [A scripted crash could precede the save of a snapshot](snapshot-step-ends-before-save.md) | fixed | `ClusterRunTest.scriptedCrashWaitsForASnapshotWhoseSaveIsNotReported` |
+| [A saved snapshot was not checked if its node had no capture](snapshot-without-capture.md) | fixed | `SnapshotContentTest.requiresACaptureUnlessTheStateWasInstalled` |
+| [A correct spin lock was reported as a hang](spin-lock-reported-as-hang.md) | fixed | `ExecutorTasksTest.spinningTaskLetsPreemptedOwnerResume` |
+| [A cut emoji in a log line removed a finding](split-surrogate-in-log-drops-finding.md) | fixed | `FleetTaskRunnerIT.anOutputWithAnUnpairedSurrogateIsEncoded` |
+| [One failed statement stopped a SQLite ledger for good](sqlite-failure-skips-rollback.md) | fixed | `LedgerFileTest.rollsBackAfterFailedQuery` |
+| [`ledger.db` lacked finished campaigns after an orderly stop](sqlite-ledger-file-incomplete-after-stop.md) | fixed | `LedgerFileTest.keepsEveryCommitInOneFile`, `PostgresLedgerCheck.restoresDump` |
+| [A lost voter's refusal counted as support](stale-echo-loses-committed-write.md) | fixed | `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `abstentionOfMinorVersion1IsNotCounted`, `RollbackSearchTest` |
+| [An old jar in a bundle replaced the new build](stale-jar-in-bundle-hides-new-build.md) | fixed | `TargetBundleTest.rejectsStaleJarInBundle` |
+| [A stale `previous/lines.txt` changed a resumed campaign](stale-line-hashes-discard-resume-log.md) | fixed | `OutputDirectoryTest.previousHoldsOnlyTheFilesOfOneCampaign` |
+| [A restarted worker looked ready without a coordinator](stale-ready-file.md) | fixed | `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm` |
+| [A stall was dropped if its node stopped inside its start](stall-of-down-node-dropped.md) | fixed | `ClusterRunTest.stallOfANodeThatRefusesEachStartIsReported` |
+| [Idle coordinators used up PostgreSQL's connections while a standby was absent](standby-outage-exhausts-connections.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
+| [The Kubernetes startup probe could end a long migration](startup-probe-ends-migration.md) | fixed | none; `.ci/containers` validates the manifest |
+| [A clock reading in a static final field counted as a constant](static-clock-reading-shared.md) | fixed | `SchedulingTest.staticInitializerReadsClockOfItsNode`, `HostIndependenceTest.eachIncarnationDrawsItsOwnStaticUuid` |
+| [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
+| [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
+| [`check-store-ready` succeeded with an etcd member down](store-ready-ignores-etcd.md) | fixed | `StoreFailoverCheck.isNotReadyWithoutOneEtcdMember` |
+| [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
+| [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
+| [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
+| [A wrapper from `Collections::synchronizedList` took the real monitor](synchronized-wrapper-by-method-reference.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
+| [System resources came from the checker's class path](system-resource-lookup-misses-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
+| [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
+| [A trace that began at a snapshot was checked against no quorum or voter rule](trace-from-snapshot-skips-voter-rules.md) | fixed | `TraceStartTest` |
+| [A deleted trace file grows without a limit](trace-limit-ignored-after-file-removal.md) | fixed | `TraceFileTest.endsAtLimitAfterFileIsDeleted` |
+| [`replay --trace-output` deleted a foreign file](trace-output-deletes-foreign-file.md) | fixed | `ForeignTraceFileTest.keepsAFileWithoutALineFeed` |
+| [A trusted node became lost](trusted-majority-does-not-start.md) | fixed | `LostVoterTest.trustedCopiesOfDifferentAgesServe` |
+| [Two workers with full disks failed a campaign](two-full-disks-fail-campaign.md) | fixed | `WorkerFailureTest.keepsTaskForHealthyWorker`, `FleetTest.keepsTaskThatWorkerCannotSave` |
+| [Two old disks of five lost a write](two-rollbacks-lose-writes.md) | fixed | `LostVoterTest.twoRolledBackVotersOfFiveElectNoLeaderThatLacksCommittedEntry`, `RollbackSearchTest` |
+| [Without `step`, the quorums of `by_coordinator` and `half_of_even` were not checked](undecided-quorums-pass-without-steps.md) | fixed | `UnorderedQuorumTest` |
+| [A scripted progress check ran without its capability](undeclared-progress-step.md) | fixed | `LivenessCheckTest.scriptedSteadyStateCheckNeedsItsCapability` |
+| [An unfinished report overwrote the one in `previous/`](unfinished-report-overwrites-previous.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
+| [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |
+| [A client that does not read its 417 responses exhausts the heap](unread-expect-responses-exhaust-heap.md) | fixed | `HttpConnectionTest.ordersRefusalsAndNeverExecutesTheirBodies`, `checksTokenBeforeExpectationAndSize` |
+| [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
+| [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
+| [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
+| [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
+| [A campaign stayed "running" for ever after an upgrade](upgrade-leaves-campaign-running.md) | fixed | `ReleaseLedgerTest.keepsTasksAndCancelsRunningCampaign` |
+| [A checkout that was upgraded in place was another build](upgraded-checkout-is-another-build.md) | fixed | `CheckoutScriptIT.aRemovedSourceLeavesNoOutputOfItsModule` |
+| [A compare-and-set writes on a mismatch if its URL has `+` or `#`](url-decoding-differs.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
+| [A file with more than 50 aliases was refused](valid-yaml-aliases-refused.md) | fixed | `YamlAliasTest` |
+| [`verify-target` accepted broken adapters](verify-target-accepts-broken-adapters.md) | fixed | `TargetVerifierIT` |
+| [A reply to a voter change during recovery passed](voter-change-reply-before-recovery-passes.md) | fixed | `ClientReplyTest.rejectsAReplyToAChangeDuringRecovery` |
+| [`fleet runs` exited with 0 after violations](w1-fleet-runs-exits-zero.md) | fixed | `FleetTaskRunnerIT.aRepeatedTaskHasTheVerdictOfItsRuns` |
+| [The jgroups-raft adapter removed the last voter](w19-jgroups-adapter-removes-last-voter.md) | fixed | `ThreadedTargetsIT.jgroupsAdapterKeepsLastVoterAfterInheritedRemoval` |
+| [`validate` reports lost data after a safe, unannounced restore](w24-validate-alarms-after-safe-restore.md) | fixed | `RestoreIT.tracePassesAfterUnannouncedVolumeSnapshot`, `TraceFileTest.revealsRollbackWithinIncarnation` |
+| [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |
+| [A workload's state was reported as a leak](workload-state-reported-as-leak.md) | fixed | `ClusterRunTest.growthOfAWorkloadIsNoLeak` |
+| [`FileWriter` and `Files.copy` made other writes on JDK 25](write-calls-differ-between-jdks.md) | fixed | `WriteCallsTest.makesExpectedWrites`, on both JDKs |
+| [The simulated `OutputStreamWriter` repeated a failed write](writer-repeats-failed-write.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `WriteCallsTest.makesExpectedWrites` |
+| [A snapshot with the data of another index, or a wrong term, passed](wrong-snapshots-accepted.md) | fixed | `SnapshotContentTest` |
+| [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | `ElectionAvailabilityTest.trustedVotersFinishChangeToOneVoterThatLacksIt` |
+| [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit` |
+| [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress` |
+| [A late stop that does not name its I/O error is reported](late-stop-without-named-error.md) | not a bug | `ExcuseTest.outlivedErrorExcusesNoOtherException` |
+| [Two of three voters wait after one of them restarts](majority-up-but-no-service.md) | not a bug | `RollbackTest.rolledBackVoterLetsNoDeposedLeaderCommitOrRead` |
+| [A node that leads its term again after a restart gets `two-leaders`](resumed-leader-reported-as-two-leaders.md) | not a bug | `RuleTest` |
+| [A library that compacts single entries may get `incoherent-recovery`](single-entry-compaction.md) | not a bug | `ModelSearchTest.findsACounterexampleWithoutOneGuard` |
+| [Crash points that the search skips can give new states](skipped-crash-points-differ.md) | not a bug | `RecoveredStateStrategyTest` |
+| [Ten worker crashes turn a task into an error](worker-restarts-fail-task.md) | not a bug | `WorkerFailureTest.failsTaskThatEndsEveryWorker`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
