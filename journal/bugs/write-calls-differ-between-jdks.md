@@ -15,3 +15,4 @@ Their buffer sizes came from the running JDK.
 ## Fix
 
 `SimulatedStreamWriter` and the replacements of `Files.copy` write 8,192 bytes at a time. The first fix missed `Channels.newWriter`, which a tester of the fixes found.
+Passing it a buffer size was not enough, since JDK 25 ignores that argument.

@@ -22,9 +22,10 @@ public class SimulatedStreamWriter extends OutputStreamWriter {
 
   private static final class FixedBuffer extends OutputStream {
     final OutputStream output;
-    final ByteBuffer pendingBytes = ByteBuffer.allocate(BUFFER_BYTES);
+    final ByteBuffer pendingBytes;
 
-    FixedBuffer(OutputStream output) {
+    FixedBuffer(OutputStream output, int bufferBytes) {
+      pendingBytes = ByteBuffer.allocate(bufferBytes);
       this.output = Objects.requireNonNull(output);
     }
 
@@ -75,7 +76,11 @@ public class SimulatedStreamWriter extends OutputStreamWriter {
   }
 
   public SimulatedStreamWriter(OutputStream output, CharsetEncoder encoder) {
-    this(new FixedBuffer(output), encoder);
+    this(output, encoder, BUFFER_BYTES);
+  }
+
+  SimulatedStreamWriter(OutputStream output, CharsetEncoder encoder, int bufferBytes) {
+    this(new FixedBuffer(output, bufferBytes), encoder);
   }
 
   private SimulatedStreamWriter(FixedBuffer buffer, CharsetEncoder encoder) {

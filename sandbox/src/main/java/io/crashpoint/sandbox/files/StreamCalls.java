@@ -30,6 +30,7 @@ import java.util.Objects;
  */
 public final class StreamCalls {
   private static final int BUFFER_BYTES = 8192;
+  private static final int MIN_WRITER_BUFFER_BYTES = 32;
 
   private StreamCalls() {}
 
@@ -140,7 +141,10 @@ public final class StreamCalls {
   @Replaces(Channels.class)
   public static Writer newWriter(
       WritableByteChannel channel, CharsetEncoder encoder, int bufferBytes) {
-    return Channels.newWriter(channel, encoder, bufferBytes < 0 ? BUFFER_BYTES : bufferBytes);
+    return new SimulatedStreamWriter(
+        Channels.newOutputStream(channel),
+        encoder.reset(),
+        bufferBytes < 0 ? BUFFER_BYTES : Math.max(MIN_WRITER_BUFFER_BYTES, bufferBytes));
   }
 
   private static long copyBytes(InputStream input, OutputStream output, long maxBytes)
