@@ -14,4 +14,5 @@ The restore kept the control file's inode, and skipped `PG_VERSION`.
 
 ## Fix
 
-A control file whose change time differs from its modification time is suspect too.
+A control file whose change time differs from its modification time is suspect too. The script still showed the loss once after that fix,
+probably because `rsync` skips a control file of the same second. So a table file that was restored after the control file's last write counts as well.

@@ -125,6 +125,7 @@ final class StoreRestoreCheck {
   @CsvSource({
     "cp -a postgres copy && rm -r postgres && mv copy postgres, may be a file copy",
     "touch -r postgres/global/pg_control postgres/global/pg_control, may be a file copy",
+    "touch -r postgres/PG_VERSION postgres/base/1/1259, may be a file copy",
     "dd if=/dev/zero of=postgres/global/pg_control count=1 conv=notrunc, has a wrong checksum"
   })
   void clonesMemberWithUnusableDirectory(String diskCommand, String expectedCause)
