@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The Raft target, except in a JVM with the system property failure.log that names an existing
- * file. There each run exits, hangs or exhausts memory, in turn. The file is the worker's log,
- * which has a line for each failure, because a target may write no real file.
+ * The Raft target, except in a JVM with the system property crashpoint.failureLog that names an
+ * existing file. There each run exits, hangs or exhausts memory, in turn. The file is the worker's
+ * log, which has a line for each failure, because a target may write no real file.
  */
 public final class FailingTarget extends ForwardingTarget {
   public FailingTarget() throws ReflectiveOperationException {
@@ -25,7 +25,7 @@ public final class FailingTarget extends ForwardingTarget {
   @Override
   public void formatNode(NodeEnvironment environment, Configuration initialConfiguration)
       throws IOException {
-    Path log = Path.of(System.getProperty("failure.log", "no-such-file"));
+    Path log = Path.of(System.getProperty("crashpoint.failureLog", "no-such-file"));
     if (Files.exists(log)) {
       String failure =
           List.of("exit", "memory", "hang")

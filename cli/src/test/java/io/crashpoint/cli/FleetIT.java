@@ -207,7 +207,7 @@ final class FleetIT {
         1,
         "--run-timeout",
         "8s",
-        "--java-option=-Dfailure.log=" + failureLog,
+        "--java-option=-Dcrashpoint.failureLog=" + failureLog,
         "--coordinator",
         urls);
     Launcher.Result failed =
@@ -237,6 +237,24 @@ final class FleetIT {
     launcher
         .runCommand("check", "--target", target, "--runs", 1, "--coordinator", urls)
         .assertStatus(0);
+  }
+
+  @Test
+  void makesNoRunWithSystemPropertyThatCampaignLacks() throws Exception {
+    fleet.startFleet("sqlite", 1, 0);
+    String urls = fleet.getUrls();
+    fleet.startCommand("worker", "worker", "--java-option=-Draft.mode=fast", "--coordinator", urls);
+    Process check = fleet.startCampaign(1);
+    TestFleet.waitUntil("the campaign ends", () -> !check.isAlive());
+    assertThat(check.exitValue()).isEqualTo(3);
+    assertThat(fleet.readLog("check")).contains("[raft.mode]");
+
+    Object[] arguments = {"fleet", "runs", fleet.readCampaignId("check"), 0, "--coordinator", urls};
+    assertThat(fleet.getLauncher().runCommand(arguments).assertStatus(0).output()).hasLineCount(1);
+    String token = Files.readString(directory.resolve("fleet/config/coordinator/submitter.token"));
+    Launcher launcher =
+        new Launcher(directory, Map.of("CRASHPOINT_TOKEN", token, "JAVA_OPTS", "-Draft.mode=fast"));
+    assertThat(launcher.runCommand(arguments).assertStatus(2).errors()).contains("[raft.mode]");
   }
 
   @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.task.CheckerId;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -97,7 +98,9 @@ final class TestFleet implements AutoCloseable {
             Arrays.stream(getUrls().split(",")).map(URI::create).toList(),
             AccessToken.readOrCreateFile(tokenFile),
             null,
-            "any");
+            CheckerId.computeId(
+                List.of(
+                    Path.of(System.getProperty("crashpoint.home"), "lib").toFile().listFiles())));
     return process;
   }
 

@@ -11,7 +11,9 @@ import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.task.CampaignOutcome;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,6 +30,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -134,13 +137,23 @@ final class FleetTest {
   @Test
   void startsNoTaskWithoutLedger() throws Exception {
     startWorker(1, Duration.ofMinutes(1));
-    String id = startSeries();
-    waitForResults(id, 1);
+    Path marker = directory.resolve("marker");
+    String id =
+        host.submitCampaign(
+            SyntheticCampaign.createSubmission("50", List.of("wait " + marker), "50", null));
+    while (!Files.exists(marker)) {
+      Thread.sleep(20);
+    }
+    File spool = directory.resolve("worker0/0/spool/checker").toFile();
     FutureTask<String[]> outage =
         new FutureTask<>(
             () -> {
+              Files.delete(marker);
+              while (spool.list().length == 0) {
+                Thread.sleep(20);
+              }
               Thread.sleep(2_500);
-              return directory.resolve("worker0/0/spool/checker").toFile().list();
+              return spool.list();
             });
     ledger
         .database()
@@ -149,7 +162,7 @@ final class FleetTest {
               outage.run();
               return outage;
             });
-    assertThat(outage.get()).hasSizeLessThanOrEqualTo(1);
+    assertThat(outage.get()).hasSize(1);
     waitForResults(id, client.fetchStatus(id).progress().runCount() + 2);
     stopWorkers();
     client.changeCampaign(id, "cancel");
@@ -201,6 +214,28 @@ final class FleetTest {
     assertWorkerFault(id, "NoSuchFileException");
     Files.createDirectory(directory.resolve("worker0/0/artifacts"));
     assertThat(readOutcomes(id)).containsExactly("0");
+  }
+
+  @Test
+  void followsRetryThatOutlastsContactTimeout() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    Path marker = directory.resolve("marker");
+    String id = host.submitCampaign(SyntheticCampaign.listTasks("fault once " + marker));
+    while (!Files.exists(marker) || Files.size(marker) == 0) {
+      Thread.sleep(20);
+    }
+    AtomicInteger pollCount = new AtomicInteger();
+    CampaignOutcome outcome =
+        new FleetHost(client, Duration.ZERO, notice -> {})
+            .followCampaign(
+                id,
+                progress -> {
+                  if (pollCount.incrementAndGet() == 3) {
+                    assertThat(marker.toFile().delete()).isTrue();
+                  }
+                });
+    assertThat(outcome.files()).containsKey("report.html");
+    assertThat(client.fetchStatus(id).activity().workerFaultCount()).isEqualTo(1);
   }
 
   @Test

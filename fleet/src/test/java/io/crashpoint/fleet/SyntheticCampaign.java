@@ -15,6 +15,7 @@ import io.crashpoint.task.TaskRunner;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +25,9 @@ import java.util.stream.IntStream;
 
 /**
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
- * "hang", "allocate", "exit once" unless that step has failed, print the "pid", or copy the
- * artifact with a given hash. Its state is a line for each outcome.
+ * "hang", "allocate", "exit once" unless that step has failed, print the "pid", "wait FILE" until
+ * FILE is deleted, "fault once FILE" before that wait, or copy the artifact with a given hash. Its
+ * state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   static Submission createSubmission(
@@ -61,6 +63,14 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     return new CampaignProgress(runCount, 0, 0, 0, 0, 0, List.of());
   }
 
+  /** Writes the file {@code marker}, and returns once the test has deleted it. */
+  private static void waitUntilDeleted(Path marker) throws IOException, InterruptedException {
+    Files.writeString(marker, "waiting");
+    while (Files.exists(marker)) {
+      Thread.sleep(10);
+    }
+  }
+
   static byte[] encodeText(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
@@ -85,6 +95,15 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
           if (context.listFailedSteps().isEmpty()) {
             Runtime.getRuntime().halt(42);
           }
+        } else if (input.startsWith("fault once ")) {
+          Path marker = Path.of(input.substring("fault once ".length()));
+          if (marker.toFile().createNewFile()) {
+            Files.delete(Path.of(System.getProperty("java.io.tmpdir")));
+            context.checkMachine();
+          }
+          waitUntilDeleted(marker);
+        } else if (input.startsWith("wait ")) {
+          waitUntilDeleted(Path.of(input.substring("wait ".length())));
         } else if (input.equals("allocate")) {
           attachment = encodeText(Integer.toString(new byte[600 << 20].length));
         } else if (input.equals("pid")) {

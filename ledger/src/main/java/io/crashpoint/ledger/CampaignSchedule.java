@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 @JsonIgnoreProperties({"served", "acceptsContinuations"}) // Schema version 4 stored them.
 final class CampaignSchedule {
   private static final long RATE_WINDOW_MILLIS = 10_000;
+  private static final long FAULT_BACKOFF_MILLIS = 30_000;
 
   /** The time for which workers have reported that they executed its tasks. */
   long servedMillis;
@@ -35,6 +36,11 @@ final class CampaignSchedule {
   /** The message of the newest such fault. */
   String workerFault = "";
 
+  long workerFaultCount;
+
+  /** Until then, on the clock of {@link Scheduler}, faulty workers prefer other campaigns. */
+  long backoffEndsAt;
+
   Revision.@Nullable StoredResult lastResult;
 
   long outcomeCount;
@@ -54,6 +60,14 @@ final class CampaignSchedule {
 
   boolean hasSearchEnded() {
     return searchEndMillis >= 0;
+  }
+
+  void recordWorkerFault(String workerId, String message, long clockMillis) {
+    workerFault = message;
+    workerFaultCount++;
+    if (!faultyWorkerIds.add(workerId)) {
+      backoffEndsAt = clockMillis + FAULT_BACKOFF_MILLIS;
+    }
   }
 
   long getElapsedMillis() {

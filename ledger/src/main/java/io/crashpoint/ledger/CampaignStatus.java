@@ -31,7 +31,9 @@ public record CampaignStatus(
    * @param resultAgeMillis the time for which workers have served it since its last result
    * @param workerCount the workers that execute its tasks
    * @param fleetSize the workers of its Crashpoint build that are in contact
-   * @param workerFault why none of those can execute its tasks; otherwise empty
+   * @param workerFault the newest fault if each of those has had one since the last result;
+   *     otherwise empty
+   * @param workerFaultCount the attempts that a fault of their worker has ended
    */
   public record Activity(
       long elapsedMillis,
@@ -41,5 +43,6 @@ public record CampaignStatus(
       long retriedTaskCount,
       int workerCount,
       int fleetSize,
-      String workerFault) {}
+      String workerFault,
+      long workerFaultCount) {}
 }

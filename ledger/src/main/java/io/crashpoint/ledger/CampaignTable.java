@@ -181,7 +181,8 @@ public final class CampaignTable {
             row.getInt("fleet_size"),
             schedule.faultyWorkerIds.size() >= Math.max(1, row.getInt("fleet_size"))
                 ? schedule.workerFault
-                : ""),
+                : "",
+            schedule.workerFaultCount),
         Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class),
         outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class));
   }

@@ -20,7 +20,7 @@ final class OpenTask {
   static final int MAX_FAILED_STEP_COUNT = 8;
 
   static final String COLUMNS =
-      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps, min_run_count, max_run_count";
+      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps, min_run_count, max_run_count, lost_run_count";
 
   final TaskKey key;
   final byte[] input;
@@ -43,6 +43,9 @@ final class OpenTask {
 
   /** The runs that the newest attempt may have made. */
   int maxRunCount;
+
+  /** Like {@link #minRunCount}, but without the attempts that ended at the newest failing step. */
+  int lostRunCount;
 
   boolean stopping;
   String failure = "";
@@ -68,6 +71,7 @@ final class OpenTask {
     task.expiredCount = row.getInt(12);
     task.minRunCount = row.getInt(14);
     task.maxRunCount = row.getInt(15);
+    task.lostRunCount = row.getInt(16);
     byte[] failedSteps = row.getBytes(13);
     if (failedSteps != null) {
       task.failedSteps = List.of(Codec.decodeValue(failedSteps, FailedStep[].class));
@@ -83,7 +87,8 @@ final class OpenTask {
           attempt_count = excluded.attempt_count, failure_count = excluded.failure_count,
           stopping = excluded.stopping, failure = excluded.failure, last_step = excluded.last_step,
           expired_count = excluded.expired_count, failed_steps = excluded.failed_steps,
-          min_run_count = excluded.min_run_count, max_run_count = excluded.max_run_count
+          min_run_count = excluded.min_run_count, max_run_count = excluded.max_run_count,
+          lost_run_count = excluded.lost_run_count
         """
             .formatted(COLUMNS),
         tasks.stream().map(OpenTask::toParameters).toList());
@@ -105,13 +110,39 @@ final class OpenTask {
       expiredCount,
       Codec.encodeValue(failedSteps),
       minRunCount,
-      maxRunCount
+      maxRunCount,
+      lostRunCount
     };
   }
 
   void releaseLease() {
     workerId = "";
     stopping = false;
+  }
+
+  /** Starts an attempt that must repeat the runs of all earlier ones. */
+  void startAttempt(String newWorkerId) {
+    workerId = newWorkerId;
+    attemptCount++;
+    lostRunCount = Math.max(lostRunCount, maxRunCount);
+    // One more failed step could not be skipped, and would cost the task all its runs.
+    minRunCount =
+        failedSteps.size() < MAX_FAILED_STEP_COUNT ? Math.max(minRunCount, lostRunCount) : 0;
+    maxRunCount = Exchange.HeldTask.ALL_RUNS;
+  }
+
+  /** Counts the newest attempt, which made no run after its last step, against the task. */
+  void countFailure(String failedWorkerId, Completion.Failure failure) {
+    if (!failure.lastStep().equals(lastStep)) {
+      // An earlier attempt may have failed at a later step.
+      lostRunCount = Math.max(lostRunCount, minRunCount);
+    }
+    minRunCount = Math.max(minRunCount, maxRunCount);
+    maxRunCount = 0;
+    avoidedWorkerId = failedWorkerId;
+    failureCount++;
+    this.failure = failure.message();
+    lastStep = failure.lastStep();
   }
 
   /** Lets the next attempt skip {@link #lastStep}; returns false if that cannot help. */
@@ -125,6 +156,8 @@ final class OpenTask {
         Stream.concat(failedSteps.stream(), Stream.of(new FailedStep(lastStep, message))).toList();
     failureCount = MAX_FAILURE_COUNT - 1;
     expiredCount = 0;
+    // Every attempt reaches the last failed step, even if it is stopped.
+    minRunCount = lostRunCount;
     return true;
   }
 }

@@ -25,15 +25,18 @@ final class RequestRecorder {
 
   private final Transaction transaction;
   private final Map<String, RunningCampaign> campaigns;
+  private final long clockMillis;
   private final Map<TaskKey, OpenTask> openTasks = new HashMap<>();
   private final Map<TaskKey, FinishedTask> finishedTasks = new HashMap<>();
   private final Set<OpenTask> changedTasks = new LinkedHashSet<>();
   private final Set<OpenTask> unreportedTasks = new LinkedHashSet<>();
   private final Map<OpenTask, MergeResult> merges = new LinkedHashMap<>();
 
-  RequestRecorder(Transaction transaction, Map<String, RunningCampaign> campaigns) {
+  RequestRecorder(
+      Transaction transaction, Map<String, RunningCampaign> campaigns, long clockMillis) {
     this.transaction = transaction;
     this.campaigns = campaigns;
+    this.clockMillis = clockMillis;
   }
 
   void recordRequests(List<WorkerSession> sessions) throws SQLException {
@@ -171,14 +174,9 @@ final class RequestRecorder {
     task.releaseLease();
     changedTasks.add(task);
     if (failure.cause() == Completion.Cause.TASK) {
-      task.avoidedWorkerId = workerId;
-      task.failureCount++;
-      task.failure = failure.message();
-      task.lastStep = failure.lastStep();
+      task.countFailure(workerId, failure);
     } else if (failure.cause() == Completion.Cause.WORKER) {
-      CampaignSchedule schedule = getCampaign(task).schedule;
-      schedule.faultyWorkerIds.add(workerId);
-      schedule.workerFault = failure.message();
+      getCampaign(task).schedule.recordWorkerFault(workerId, failure.message(), clockMillis);
     }
     return CompletionOutcome.FAILED;
   }

@@ -8,6 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,6 +28,33 @@ final class LedgerFileTest {
           directory.resolve("ledger.db"), PosixFilePermissions.fromString("rw-r--r--"));
       Ledger.openUrl(Ledger.createSqliteUrl(directory)).close();
       assertFilesArePrivate(first);
+    }
+  }
+
+  /** A killed coordinator of release 0.3.0 leaves these three files. */
+  @Test
+  void leavesNoReadableWriteAheadLog(@TempDir Path sourceDirectory) throws Exception {
+    try (Connection connection =
+            DriverManager.getConnection(Ledger.createSqliteUrl(sourceDirectory));
+        Statement statement = connection.createStatement()) {
+      statement.execute("PRAGMA journal_mode = WAL");
+      statement.execute("CREATE TABLE committed AS SELECT 7");
+      for (String name : List.of("ledger.db", "ledger.db-wal", "ledger.db-shm")) {
+        Files.setPosixFilePermissions(
+            Files.copy(sourceDirectory.resolve(name), directory.resolve(name)),
+            PosixFilePermissions.fromString("rw-r--r--"));
+      }
+    }
+    try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory))) {
+      assertFilesArePrivate(ledger);
+      assertThat(directory.toFile().list()).containsExactly("ledger.db");
+      List<Integer> values =
+          ledger
+              .database()
+              .runTransaction(
+                  transaction ->
+                      transaction.queryRows("SELECT * FROM committed", row -> row.getInt(1)));
+      assertThat(values).containsExactly(7);
     }
   }
 

@@ -52,6 +52,69 @@ final class WorkerFailureTest extends LedgerFixture {
   }
 
   @Test
+  void servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault() {
+    String faulty = submitCampaign("faulty", 1, null, listTasks(1));
+    String healthy = submitCampaign("healthy", 0, null, startSeries());
+    for (int attempt = 0; attempt < 2; attempt++) {
+      Lease lease = worker.leaseTask();
+      assertThat(lease.campaignId()).isEqualTo(faulty);
+      worker.completeTasks(createFault(lease));
+    }
+    Lease lease = worker.leaseTask();
+    assertThat(lease.campaignId()).isEqualTo(healthy);
+    assertThat(worker.exchangeTasks(0).stoppedTasks()).isEmpty();
+
+    advanceTime(32, worker);
+    assertThat(worker.exchangeTasks(0).stoppedTasks()).containsExactly(lease.getKey());
+    assertThat(worker.leaseTask().campaignId()).isEqualTo(faulty);
+  }
+
+  /** Returns the lease of a campaign's only task, which {@link #worker} holds past the limit. */
+  private Lease leaseTaskPastTimeLimit() {
+    submitCampaign("key", 0, Duration.ofSeconds(1), listTasks(1));
+    Lease lease = worker.leaseTask();
+    advanceTime(2, worker);
+    worker.runMerge(listTasks(0));
+    return lease;
+  }
+
+  /** Returns the response with the lease that skips the failed step. */
+  private static Exchange.Response failUntilStepIsSkipped(TestWorker failing) {
+    Exchange.Response response = failing.exchangeTasks(1);
+    while (response.leases().get(0).failedSteps().isEmpty()) {
+      response =
+          failing.exchangeTasks(
+              1, Completion.createFailure(response.leases().get(0), "exit", "run 5"));
+    }
+    return response;
+  }
+
+  @Test
+  void repeatsRunsOfLostWorkerAfterSkippedStep() {
+    leaseTaskPastTimeLimit();
+    advanceTime(16, other);
+    Exchange.Response response = failUntilStepIsSkipped(other);
+    assertThat(response.leases().get(0).minRunCount()).isEqualTo(Exchange.HeldTask.ALL_RUNS);
+    assertThat(response.stoppedTasks()).isEmpty();
+    assertThat(other.exchangeTasks(0).stoppedTasks()).isEmpty();
+  }
+
+  @Test
+  void repeatsRunsOfAttemptThatFailedAfterSkippedStep() {
+    worker.completeTasks(Completion.createFailure(leaseTaskPastTimeLimit(), "exit", "run 7"));
+    assertThat(failUntilStepIsSkipped(worker).stoppedTasks()).isEmpty();
+  }
+
+  @Test
+  void stopsAtSkippedStepThatNoAttemptPassed() {
+    Lease first = leaseTaskPastTimeLimit();
+    worker.completeTasks(Completion.createFailure(first, "exit", "run 5"));
+    Exchange.Response response = failUntilStepIsSkipped(worker);
+    assertThat(response.leases().get(0).minRunCount()).isZero();
+    assertThat(response.stoppedTasks()).containsExactly(first.getKey());
+  }
+
+  @Test
   void countsNoAttemptOfWorkerThatLeaves() {
     submitCampaign(listTasks(1));
     for (int index = 0; index < 2 * OpenTask.MAX_EXPIRED_COUNT; index++) {

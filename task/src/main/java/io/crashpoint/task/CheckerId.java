@@ -21,9 +21,16 @@ public final class CheckerId {
 
   /** Returns a hash of Crashpoint's own jars on the class path, as 16 hexadecimal digits. */
   public static String computeId() {
-    List<File> jars =
+    return computeId(
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator, -1))
             .map(File::new)
+            .toList());
+  }
+
+  /** Returns the id of a JVM with the class path {@code classPath}. */
+  public static String computeId(List<File> classPath) {
+    List<File> jars =
+        classPath.stream()
             .filter(file -> file.getName().startsWith("crashpoint-") && file.isFile())
             .sorted(Comparator.comparing(File::getName))
             .toList();

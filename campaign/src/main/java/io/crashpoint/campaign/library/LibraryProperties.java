@@ -1,9 +1,13 @@
 package io.crashpoint.campaign.library;
 
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The system properties with which a user configures the library under test. */
 public final class LibraryProperties {
@@ -24,5 +28,14 @@ public final class LibraryProperties {
       }
     }
     return properties;
+  }
+
+  /** Returns the names that this JVM or {@code expected} lacks, or whose values differ. */
+  public static List<String> listDifferingNames(Map<String, String> expected) {
+    Map<String, String> actual = readProperties();
+    return Stream.concat(expected.keySet().stream(), actual.keySet().stream())
+        .distinct()
+        .filter(name -> !Objects.equals(expected.get(name), actual.get(name)))
+        .toList();
   }
 }

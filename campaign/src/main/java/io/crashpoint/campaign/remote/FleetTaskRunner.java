@@ -4,6 +4,7 @@ import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.ReportFiles;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.campaign.task.CampaignState;
 import io.crashpoint.campaign.task.CampaignTask;
@@ -128,7 +129,8 @@ public final class FleetTaskRunner implements TaskRunner {
    * lineListener}. A run that ended its JVM on a worker may end this one too.
    *
    * @return the worst verdict of the runs
-   * @throws IllegalArgumentException if it is no task of the campaign's own search
+   * @throws IllegalArgumentException if it is no task of the campaign's own search, or if this JVM
+   *     has other system properties than the campaign
    * @throws IllegalStateException if its digest differs from the stored one
    */
   public Verdict repeatTask(StoredTask stored, Consumer<String> lineListener) throws IOException {
@@ -137,13 +139,21 @@ public final class FleetTaskRunner implements TaskRunner {
       throw new IllegalArgumentException(
           "task " + stored.task().id() + " is no task of the campaign's own search");
     }
+    List<String> differingNames =
+        LibraryProperties.listDifferingNames(inputs.commands().systemProperties());
+    if (!differingNames.isEmpty()) {
+      throw new IllegalArgumentException(
+          "the campaign and this command differ in the system properties "
+              + differingNames
+              + "; put the -D options of check in JAVA_OPTS");
+    }
     TaskResult result = stored.result();
     CampaignTotals totals =
-        result == null
-            ? null
-            : ((TaskOutput.Searched) codec.decodeValue(result.summary(), TaskOutput.class))
-                .summary()
-                .totals();
+        result != null
+                && codec.decodeValue(result.summary(), TaskOutput.class)
+                    instanceof TaskOutput.Searched searched
+            ? searched.summary().totals()
+            : null;
     long runCount = totals == null ? search.task().runCount() : totals.getCompletedCount();
     AtomicLong listedCount = new AtomicLong();
     // A task's run count determines its runs, so a stopped task is stopped again, not shortened.

@@ -66,6 +66,7 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
   public CampaignOutcome followCampaign(String campaignId, Consumer<CampaignProgress> listener)
       throws IOException, InterruptedException {
     long contactNanos = System.nanoTime();
+    long previousFaultCount = Long.MAX_VALUE;
     while (true) {
       CampaignStatus status = retryRequest(() -> client.fetchStatus(campaignId));
       listener.accept(status.progress());
@@ -77,10 +78,15 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
         markReported(campaignId);
         throw new IOException("campaign " + campaignId + " has no verdict: " + status.stopCause());
       }
-      String workerFault = status.activity().workerFault();
-      if (status.activity().fleetSize() > 0 && workerFault.isEmpty()) {
+      CampaignStatus.Activity activity = status.activity();
+      String workerFault = activity.workerFault();
+      // Only the end of an attempt shows whether its worker has recovered.
+      boolean retrying =
+          activity.workerCount() > 0 && activity.workerFaultCount() <= previousFaultCount;
+      previousFaultCount = activity.workerFaultCount();
+      if (activity.fleetSize() > 0 && workerFault.isEmpty()) {
         contactNanos = System.nanoTime();
-      } else if (System.nanoTime() - contactNanos > contactTimeout.toNanos()) {
+      } else if (!retrying && System.nanoTime() - contactNanos > contactTimeout.toNanos()) {
         throw new IOException(
             (workerFault.isEmpty()
                     ? "no worker contacted a coordinator"

@@ -127,8 +127,10 @@ public final class Coordinator implements AutoCloseable {
     config.routes.post("/v1/artifacts/{hash}/renew", requireSubmitter(uploads::renewArtifact));
     config.routes.post(
         "/v1/campaigns", requireSubmitter(requireChecker(campaigns::submitCampaign)));
-    addReadRoute(config, "/v1/campaigns", requireSubmitter(campaigns::listCampaigns));
-    addReadRoute(config, "/v1/campaigns/{id}", requireSubmitter(campaigns::sendStatus));
+    addReadRoute(
+        config, "/v1/campaigns", requireSubmitter(refuseOtherChecker(campaigns::listCampaigns)));
+    addReadRoute(
+        config, "/v1/campaigns/{id}", requireSubmitter(refuseOtherChecker(campaigns::sendStatus)));
     addReadRoute(config, "/v1/campaigns/{id}/tasks/{task}", requireSubmitter(campaigns::sendTask));
     addReadRoute(
         config,
@@ -257,6 +259,15 @@ public final class Coordinator implements AutoCloseable {
       }
       handler.handle(context);
     };
+  }
+
+  /** Another build may be unable to decode the response. A probe, such as curl, names no build. */
+  private Handler refuseOtherChecker(Handler handler) {
+    return context ->
+        (context.header(CoordinatorClient.CHECKER_HEADER) == null
+                ? handler
+                : requireChecker(handler))
+            .handle(context);
   }
 
   private Handler requireChecker(Handler handler) {

@@ -61,7 +61,7 @@ public record CampaignView(CampaignStatus status) {
           + status.checkerId()
           + " is in contact. Check that the workers run, are not paused, and reach a coordinator whose /health succeeds.";
     }
-    if (isRunning() && !activity.workerFault().isEmpty()) {
+    if (isRunning() && activity.workerCount() == 0 && !activity.workerFault().isEmpty()) {
       return "Every worker in contact has had a fault. The last was: " + activity.workerFault();
     }
     return activity.workerCount() > 0 && activity.resultAgeMillis() > RESULT_TIMEOUT_MILLIS

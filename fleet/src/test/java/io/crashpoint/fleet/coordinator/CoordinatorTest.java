@@ -94,6 +94,14 @@ final class CoordinatorTest {
   }
 
   @Test
+  void sendsNoStatusToOtherBuild() throws Exception {
+    CoordinatorClient client = createClient(settings.submitterToken(), "other");
+    assertThatThrownBy(client::listCampaigns).hasMessageContaining("use one build everywhere");
+    assertThatThrownBy(() -> client.fetchStatus("0".repeat(12)))
+        .hasMessageContaining("use one build everywhere");
+  }
+
+  @Test
   void requiresTrustedTlsOffLoopback() {
     assertThatThrownBy(
             () ->

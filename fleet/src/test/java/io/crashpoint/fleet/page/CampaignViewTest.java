@@ -12,6 +12,11 @@ import org.junit.jupiter.api.Test;
 /** The states that the browser tests would have to wait minutes for. */
 final class CampaignViewTest {
   private static CampaignView createView(long resultAgeMillis, int workerCount, int fleetSize) {
+    return createView(resultAgeMillis, workerCount, fleetSize, "");
+  }
+
+  private static CampaignView createView(
+      long resultAgeMillis, int workerCount, int fleetSize, String workerFault) {
     return new CampaignView(
         new CampaignStatus(
             "night",
@@ -23,7 +28,7 @@ final class CampaignViewTest {
             800_000,
             900_000,
             new CampaignStatus.Activity(
-                600_000, false, resultAgeMillis, 10, 0, workerCount, fleetSize, ""),
+                600_000, false, resultAgeMillis, 10, 0, workerCount, fleetSize, workerFault, 0),
             new CampaignProgress(400, 1_000, 0, 0, 0, 0, List.of()),
             null));
   }
@@ -40,6 +45,12 @@ final class CampaignViewTest {
     assertThat(createView(90_000, 3, 3).describeStall())
         .startsWith("No result has arrived for 1 min 30 s");
     assertThat(createView(90_000, 0, 3).getState()).isEqualTo("queued");
+  }
+
+  @Test
+  void stallsAfterFaultsUnlessWorkerExecutesTask() {
+    assertThat(createView(500, 0, 1, "disk full").describeStall()).endsWith("disk full");
+    assertThat(createView(500, 1, 1, "disk full").getState()).isEqualTo("running");
   }
 
   @Test

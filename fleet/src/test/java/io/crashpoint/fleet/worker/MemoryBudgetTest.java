@@ -1,5 +1,6 @@
 package io.crashpoint.fleet.worker;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
@@ -7,10 +8,19 @@ import org.junit.jupiter.api.Test;
 final class MemoryBudgetTest {
   @Test
   void refusesMachineWhoseHeapCannotHoldEveryGeneratedRun() {
-    MemoryBudget.checkMemory(2L << 30);
-    assertThatThrownBy(() -> MemoryBudget.checkMemory(1L << 30))
-        .hasMessageContaining("has 1024 MiB");
-    assertThatThrownBy(() -> MemoryBudget.checkHeap(161L << 20))
-        .hasMessageContaining("has 161 MiB");
+    long minBytes = 1_700L << 20;
+    MemoryBudget.checkMemory(minBytes);
+    assertThatThrownBy(() -> MemoryBudget.checkMemory(minBytes - 1))
+        .hasMessageContainingAll("has 1699 MiB", "at least 1700 MiB");
+    assertThat(minBytes * MemoryBudget.HEAP_PERCENT / 100)
+        .isEqualTo(1_020L << 20)
+        .isGreaterThanOrEqualTo(MemoryBudget.FULL_HEAP_BYTES);
+  }
+
+  @Test
+  void refusesHeapBelowMinimum() {
+    MemoryBudget.checkHeap(512L << 20);
+    assertThatThrownBy(() -> MemoryBudget.checkHeap((512L << 20) - 1))
+        .hasMessageContainingAll("has 511 MiB", "at least 512 MiB");
   }
 }
