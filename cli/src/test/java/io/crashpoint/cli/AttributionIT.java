@@ -224,9 +224,6 @@ class AttributionIT {
         .filteredOn(finding -> finding.get("rule").asText().equals("durable-entry-lost"))
         .hasSizeGreaterThan(1)
         .allMatch(finding -> finding.get("group").equals(findings.get(0).get("group")))
-        // Recovery writes the removed entries again, and only a power loss can tear that write.
-        .filteredOn(finding -> !finding.get("signature").asText().contains("rewriteRecordsAfter"))
-        .hasSizeGreaterThan(1)
         .allMatch(finding -> finding.get("disk_model").asText().equals("process"));
   }
 }
