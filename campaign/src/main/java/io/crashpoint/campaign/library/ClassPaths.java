@@ -1,6 +1,8 @@
 package io.crashpoint.campaign.library;
 
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -29,11 +31,35 @@ public final class ClassPaths {
             .filter(url -> url.getProtocol().equals("file"))
             .map(ClassPaths::convertUrl);
     Stream<Path> systemEntries =
-        Stream.of("java.class.path", "jdk.module.path")
-            .flatMap(name -> Stream.of(System.getProperty(name, "").split(File.pathSeparator, -1)))
-            .filter(entry -> !entry.isEmpty())
-            .map(entry -> Path.of(entry).toAbsolutePath().normalize());
+        Stream.concat(
+            readPathProperty("java.class.path"),
+            readPathProperty("jdk.module.path").flatMap(entry -> listModules(entry).stream()));
     return Stream.concat(loaderEntries, systemEntries).filter(Files::exists).distinct().toList();
+  }
+
+  private static Stream<Path> readPathProperty(String name) {
+    return Stream.of(System.getProperty(name, "").split(File.pathSeparator, -1))
+        .filter(entry -> !entry.isEmpty())
+        .map(entry -> Path.of(entry).toAbsolutePath().normalize());
+  }
+
+  /** An {@code entry} of the module path is a module, or a directory of modules. */
+  private static List<Path> listModules(Path entry) {
+    if (!Files.isDirectory(entry) || isExplodedModule(entry)) {
+      return List.of(entry);
+    }
+    try (Stream<Path> children = Files.list(entry)) {
+      return children
+          .filter(child -> child.toString().endsWith(".jar") || isExplodedModule(child))
+          .sorted()
+          .toList();
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static boolean isExplodedModule(Path directory) {
+    return Files.exists(directory.resolve("module-info.class"));
   }
 
   /** Returns the jar or class directory of {@code type}. */
