@@ -46,6 +46,9 @@ class FailureStatusIT {
     "validate trace, 3",
     "verify-target, 3",
     "cluster load, 3",
+    "fleet runs, 3",
+    "fleet audit, 3",
+    "replay --bisect=true a.yaml, 128",
     "replay --bisect a.yaml, 128"
   })
   void aJvmThatRunsNothingGivesNoVerdict(String arguments, int expectedStatus) {
