@@ -157,9 +157,17 @@ public record CampaignReport(
     return campaign.config().policy().isMuted(finding.id(), finding.signature(), getDate());
   }
 
-  /** Returns whether {@code group} has findings, and all are muted. */
+  /**
+   * Returns whether all findings of {@code group} are muted, or else all its ongoing earlier ones.
+   */
   public boolean isMuted(ReportedGroup group) {
-    return !group.findings().isEmpty() && group.findings().stream().allMatch(this::isMuted);
+    if (!group.findings().isEmpty()) {
+      return group.findings().stream().allMatch(this::isMuted);
+    }
+    return group.status() == FindingStatus.ONGOING
+        && group.absentFindings().stream()
+            .filter(earlier -> earlier.status() == FindingStatus.ONGOING)
+            .allMatch(this::isMuted);
   }
 
   public boolean hasMutedFinding() {
@@ -176,6 +184,10 @@ public record CampaignReport(
                     findings.stream()
                         .filter(
                             finding -> mute.matchesFinding(finding.getId(), finding.getSignature()))
+                        .toList(),
+                    listAbsentFindings().stream()
+                        .filter(earlier -> earlier.status() != FindingStatus.FIXED)
+                        .filter(earlier -> mute.matchesFinding(earlier.id(), earlier.signature()))
                         .toList()))
         .toList();
   }

@@ -42,9 +42,10 @@ public record EarlierFinding(
 
   /**
    * Returns one element for each id in {@code reruns}, which has those of the baseline first; those
-   * in {@code reportedIds} are ongoing.
+   * in {@code observedIds}, the findings that any run has shown, are ongoing.
    */
-  static List<EarlierFinding> mergeReruns(List<EarlierFinding> reruns, List<String> reportedIds) {
+  public static List<EarlierFinding> mergeReruns(
+      List<EarlierFinding> reruns, List<String> observedIds) {
     Map<String, EarlierFinding> rerunsById = new LinkedHashMap<>();
     for (EarlierFinding rerun : reruns) {
       rerunsById.merge(rerun.id, rerun, EarlierFinding::mergeRerun);
@@ -52,7 +53,7 @@ public record EarlierFinding(
     return rerunsById.values().stream()
         .map(
             rerun ->
-                reportedIds.contains(rerun.id) && rerun.status != FindingStatus.ONGOING
+                observedIds.contains(rerun.id) && rerun.status != FindingStatus.ONGOING
                     ? rerun.withStatus(
                         FindingStatus.ONGOING,
                         "another run has the same signature, although " + rerun.detail)

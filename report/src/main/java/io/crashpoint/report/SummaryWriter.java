@@ -148,6 +148,7 @@ public final class SummaryWriter {
               .put("expired", !match.active())
               .putArray("findings");
       match.findings().forEach(finding -> ids.add(finding.getId()));
+      match.carriedFindings().forEach(earlier -> ids.add(earlier.id()));
     }
     List<EarlierFinding> earlierFindings = report.earlierFindings();
     if (earlierFindings != null) {

@@ -113,7 +113,7 @@ public final class StateReports {
         earlierFindings.add(inputs.listEarlierFindings().get(index).createUnreproduced(detail));
       }
     }
-    return earlierFindings;
+    return EarlierFinding.mergeReruns(earlierFindings, state.listObservedIds());
   }
 
   private static List<ReportedFinding> collectFindings(
