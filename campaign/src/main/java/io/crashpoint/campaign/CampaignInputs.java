@@ -4,9 +4,11 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.crashpoint.campaign.finding.Baseline;
 import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.Provenance;
 import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.triage.finding.RunFinding;
@@ -91,9 +93,14 @@ public record CampaignInputs(
         findingsDirectory);
   }
 
-  /** Returns a hash of {@code buildId} and all else that the results depend on. */
-  public String computeKey(String buildId) throws IOException {
-    HashStream64 hash = Hashing.komihash5_0().hashStream().putString(buildId).putBoolean(failFast);
+  /** Returns a hash of {@code build} and all else that the results depend on. */
+  public String computeKey(Build build) throws IOException {
+    HashStream64 hash =
+        Hashing.komihash5_0().hashStream().putString(build.id()).putBoolean(failFast);
+    // The build id ignores the order of jars, which decides between two entries with one name.
+    for (Path jar : build.bundle().listAllJars()) {
+      hash.putString(new TargetBundle("", List.of(jar), List.of(), List.of()).computeBuildId());
+    }
     hash.putLong(timeLimitNanos).putString(commands.systemProperties().toString());
     hash.putByteArray(canary == null ? new byte[0] : Files.readAllBytes(canary.source()));
     config.policy().mutes().forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));

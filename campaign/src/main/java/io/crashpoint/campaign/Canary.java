@@ -23,13 +23,13 @@ import java.util.List;
 /**
  * A library with a known bug. If a campaign's own profiles cannot catch it, a pass means nothing.
  *
- * @param source its jar
+ * @param source its jar, or a patch that {@link #buildJar} must build before the first run
  */
 public record Canary(String name, Path source) {
   private static final long MAX_RUN_COUNT = 1_000;
 
   /** Finds {@code name}: a jar's path relative to the campaign's file, or a mutant's name. */
-  static Canary locateCanary(String name, CampaignRequest request) throws IOException {
+  static Canary locateCanary(String name, CampaignRequest request) {
     Path home = request.home();
     List<Path> candidates;
     if (name.endsWith(".jar")) {
@@ -51,7 +51,7 @@ public record Canary(String name, Path source) {
             .findFirst()
             .orElseThrow(
                 () -> new ConfigException("require.canary: none of " + candidates + " exists"));
-    return new Canary(name, source.toString().endsWith(".jar") ? source : buildJar(source));
+    return new Canary(name, source);
   }
 
   /**
@@ -100,8 +100,11 @@ public record Canary(String name, Path source) {
     }
   }
 
-  /** Builds {@code source}, a patch in the mutant catalogue of a source checkout. */
-  private static Path buildJar(Path source) throws IOException {
+  /** Returns {@link #source} if it is a jar; else builds that patch of the mutant catalogue. */
+  public Path buildJar() throws IOException {
+    if (source.toString().endsWith(".jar")) {
+      return source;
+    }
     Process process =
         new ProcessBuilder(source.resolveSibling("build").toString(), source.toString())
             .redirectError(ProcessBuilder.Redirect.INHERIT)

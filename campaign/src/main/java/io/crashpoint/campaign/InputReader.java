@@ -23,11 +23,30 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link CampaignInputs} of a request. */
 public final class InputReader {
   private InputReader() {}
+
+  /**
+   * Returns the baseline directory of {@code request}, and the files that its configuration names.
+   */
+  public static List<Path> listInputPaths(CampaignRequest request) throws IOException {
+    Policy policy = request.config().policy();
+    Path directory = request.getConfigDirectory();
+    List<Path> paths = new ArrayList<>();
+    Optional.ofNullable(request.baselineDirectory()).ifPresent(paths::add);
+    policy.includes().forEach(name -> paths.add(directory.resolve(name)));
+    for (String name : policy.savedFindings()) {
+      paths.addAll(FindingFile.listSavedFiles(directory.resolve(name)));
+    }
+    if (policy.canary() != null) {
+      paths.add(Canary.locateCanary(policy.canary(), request).source());
+    }
+    return paths;
+  }
 
   /**
    * Reads every file that {@code request} refers to. It makes no run; {@link #runTrials} follows.

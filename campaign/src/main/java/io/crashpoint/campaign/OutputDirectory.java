@@ -59,17 +59,25 @@ public final class OutputDirectory implements Closeable {
     return new OutputDirectory(path, new OutputLock(path, /* reserved= */ true));
   }
 
-  /** Creates the directory, or moves its reports away. Those among {@code inputFiles} also stay. */
-  public void startCampaign(Collection<Path> inputFiles) throws IOException {
+  /**
+   * Creates the directory, or moves its reports away. Those among {@code inputPaths} also stay.
+   *
+   * @throws IllegalArgumentException if that would replace one of {@code inputPaths} in previous/
+   */
+  public void startCampaign(Collection<Path> inputPaths) throws IOException {
     if (lock == null) {
       lock = new OutputLock(path, /* reserved= */ false);
     }
-    ReportArchive.archiveReport(path, inputFiles, backupDirectory);
+    ReportArchive.archiveReport(path, inputPaths, backupDirectory);
     FileManifest manifest = new FileManifest(path);
     manifest.addGrowingFile(RUNS);
     manifest.writeTo(path);
     Files.createDirectories(path.resolve(FINDINGS));
     runWriter = Files.newBufferedWriter(path.resolve(RUNS));
+  }
+
+  public boolean hasStartedCampaign() {
+    return runWriter != null;
   }
 
   /** Keeps other campaigns out after {@link #close}, for as long as {@code process} runs. */

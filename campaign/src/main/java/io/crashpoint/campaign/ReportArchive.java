@@ -8,15 +8,18 @@ import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.campaign.output.DurableFiles;
 import io.crashpoint.campaign.output.FileManifest;
+import io.crashpoint.scenario.config.ConfigException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -45,22 +48,24 @@ final class ReportArchive {
 
   private ReportArchive() {}
 
-  /** Leaves no file with a report's name in {@code directory}, except for {@code inputFiles}. */
-  static void archiveReport(Path directory, Collection<Path> inputFiles, Path backupDirectory)
+  /** Leaves no file with a report's name in {@code directory}, except for {@code inputPaths}. */
+  static void archiveReport(Path directory, Collection<Path> inputPaths, Path backupDirectory)
       throws IOException {
-    Set<String> inputNames = new HashSet<>();
-    for (Path file : inputFiles) {
-      if (Files.isRegularFile(file)) {
-        inputNames.add(directory.toRealPath().relativize(file.toRealPath()).toString());
-      }
+    Set<Path> realInputs = new HashSet<>();
+    for (Path path : inputPaths) {
+      findRealPath(path).ifPresent(realInputs::add);
     }
     FileManifest manifest = new FileManifest(directory);
     List<String> finishedNames = listFinishedReport(directory, manifest);
     if (!finishedNames.isEmpty()) {
       Path previous = directory.resolve(PREVIOUS);
       FileManifest older = new FileManifest(previous);
-      older.removeFiles(
-          listReportNames(previous, older, finishedNames), backupDirectory.resolve(PREVIOUS));
+      List<String> olderNames = listReportNames(previous, older, finishedNames);
+      rejectReplacedInput(previous, realInputs);
+      for (String name : olderNames) {
+        rejectReplacedInput(previous.resolve(name), realInputs);
+      }
+      older.removeFiles(olderNames, backupDirectory.resolve(PREVIOUS));
       manifest.writeTo(previous);
       for (int index = finishedNames.size() - 1; index >= 0; index--) {
         String name = finishedNames.get(index);
@@ -68,17 +73,46 @@ final class ReportArchive {
           DurableFiles.writeFile(previous.resolve(name), content, FileManifest.TEMPORARY_NAME);
         }
       }
-      for (String name : finishedNames) {
-        if (!inputNames.contains(name)) {
-          DurableFiles.moveFile(directory.resolve(name), previous.resolve(name));
-        }
+      for (String name : excludeInputs(directory, finishedNames, realInputs)) {
+        DurableFiles.moveFile(directory.resolve(name), previous.resolve(name));
       }
     }
     manifest.removeFiles(
-        listReportNames(directory, manifest, List.of()).stream()
-            .filter(name -> !inputNames.contains(name))
-            .toList(),
+        excludeInputs(directory, listReportNames(directory, manifest, List.of()), realInputs),
         backupDirectory);
+  }
+
+  private static void rejectReplacedInput(Path path, Set<Path> realInputs) throws IOException {
+    if (isInput(path, realInputs)) {
+      throw new ConfigException(
+          "--output: the campaign would replace its own input "
+              + path
+              + "; use a copy outside the output directory, or another --output");
+    }
+  }
+
+  private static List<String> excludeInputs(
+      Path directory, List<String> names, Set<Path> realInputs) throws IOException {
+    List<String> otherNames = new ArrayList<>();
+    for (String name : names) {
+      if (!isInput(directory.resolve(name), realInputs)) {
+        otherNames.add(name);
+      }
+    }
+    return otherNames;
+  }
+
+  private static boolean isInput(Path path, Set<Path> realInputs) throws IOException {
+    return findRealPath(path).filter(realInputs::contains).isPresent();
+  }
+
+  private static Optional<Path> findRealPath(Path path) throws IOException {
+    try {
+      return Files.exists(path) ? Optional.of(path.toRealPath()) : Optional.empty();
+    } catch (NoSuchFileException unlinked) {
+      // /dev/stdin exists but has no real path if it is a pipe or an unlinked file.
+      return Optional.empty();
+    }
   }
 
   /** Returns the files of the report, summary.json first; none if no campaign has finished. */

@@ -1,6 +1,7 @@
 package io.crashpoint.campaign;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.crashpoint.campaign.output.DurableFiles;
 import io.crashpoint.disk.CallInterceptor;
@@ -20,7 +21,10 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 
 class OutputDirectoryTest {
   private static final String FINDING = "findings/double-vote-000001.yaml";
@@ -66,6 +70,60 @@ class OutputDirectoryTest {
     }
 
     assertThat(readContents(directory)).contains("edited");
+  }
+
+  @Test
+  void refusesToReplaceAnInputInPrevious() throws IOException {
+    runCampaign(directory, "first", NAMES);
+    runCampaign(directory, "second", List.of("summary.json"));
+    Path previous = directory.resolve("previous");
+
+    for (Path input : List.of(previous, previous.resolve(FINDING), previous.resolve(JAR))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> interruptCampaign(input))
+          .withMessageContaining("its own input " + input);
+    }
+
+    assertThat(readBaseline(previous)).isEqualTo("first");
+    assertThat(directory.resolve("summary.json")).hasContent("second");
+  }
+
+  @Test
+  void acceptsAnInputInPreviousThatIsNotReplaced() throws IOException {
+    runCampaign(directory, "first", NAMES);
+    Path foreignJar = directory.resolve("previous/library.jar");
+    writeForeignFile(foreignJar, "foreign");
+
+    interruptCampaign(foreignJar);
+    interruptCampaign(directory.resolve("previous"));
+
+    assertThat(foreignJar).exists();
+    assertThat(readBaseline(directory)).isEqualTo("first");
+  }
+
+  @Test
+  void movesJarsFromAnotherFileSystem(@TempDir(factory = SharedMemoryFactory.class) Path volume)
+      throws IOException {
+    Files.createSymbolicLink(directory.resolve("builds"), volume);
+    runCampaign(directory, "first", NAMES);
+    runCampaign(directory, "second", NAMES);
+    assertThat(readBaseline(directory.resolve("previous"))).isEqualTo("first");
+
+    Files.writeString(directory.resolve(JAR), "edited");
+    runCampaign(directory, "third", NAMES);
+    assertThat(readContents(directory)).contains("edited");
+
+    interruptCampaign(directory.resolve(JAR));
+    assertThat(directory.resolve(JAR)).hasContent("third");
+  }
+
+  /** Creates a directory on the tmpfs of Linux, which is not the default temporary file system. */
+  static final class SharedMemoryFactory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "crashpoint-test");
+    }
   }
 
   @Test

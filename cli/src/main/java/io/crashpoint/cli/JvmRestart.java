@@ -33,7 +33,8 @@ final class JvmRestart {
    *
    * @param bundle has the copies of the jars
    */
-  record ResolvedInputs(TargetBundle bundle, CampaignInputs inputs, int threadCount) {}
+  record ResolvedInputs(
+      TargetBundle bundle, CampaignInputs inputs, int threadCount, List<Path> inputPaths) {}
 
   /** What the first JVM leaves to the second. */
   record SavedState(Usage usage, Path copyDirectory, ResolvedInputs resolved) {}

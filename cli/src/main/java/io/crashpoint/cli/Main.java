@@ -8,6 +8,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -98,7 +99,10 @@ public final class Main {
                           : new CommandLine.ParameterException(
                               exception.getCommandLine(), redacted),
                       allArguments);
-              return List.of(allArguments).contains("--bisect") ? ExitStatus.BISECT_ABORT : status;
+              return Stream.of(allArguments)
+                      .anyMatch(argument -> argument.matches("--bisect(=.*)?"))
+                  ? ExitStatus.BISECT_ABORT
+                  : status;
             })
         .setExecutionExceptionHandler(
             (exception, commandLine, parseResult) -> {
@@ -116,12 +120,14 @@ public final class Main {
               } else {
                 exception.printStackTrace(commandLine.getErr());
               }
-              // A try-with-resources that meets one OutOfMemoryError twice wraps it in this type.
-              return exception instanceof IllegalArgumentException
-                      && !(exception.getCause() instanceof OutOfMemoryError)
-                  ? ExitStatus.BAD_INPUT
-                  : ExitStatus.UNDECIDED;
+              return isBadInput(exception) ? ExitStatus.BAD_INPUT : ExitStatus.UNDECIDED;
             });
+  }
+
+  static boolean isBadInput(Throwable failure) {
+    // A try-with-resources that meets one OutOfMemoryError twice wraps it in this type.
+    return failure instanceof IllegalArgumentException
+        && !(failure.getCause() instanceof OutOfMemoryError);
   }
 
   private static String describeLocale() {

@@ -15,6 +15,8 @@ import io.crashpoint.campaign.task.StateReports;
 import io.crashpoint.campaign.task.TaskOutput;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.Usage;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Campaigns in this process, each with the output of the one before as its baseline. */
 class BaselineChainIT {
@@ -112,6 +115,37 @@ class BaselineChainIT {
         .contains(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(classes = {CampaignTask.Shrink.class, CampaignTask.Confirm.class})
+  void anUnconfirmedViolationKeepsItsEarlierFindingOngoing(Class<?> failedType) throws Exception {
+    ReportedFinding finding = runCampaign(LOG_CRASH, false, task -> false).findings().get(0);
+    // As after a partial fix, the scenario of the finding passes on this build.
+    Files.writeString(
+        finding.file(),
+        "scenario_seed: 1\nsteps: [{elect: A}]\nfinding: {id: %s}\n".formatted(finding.getId()));
+
+    CampaignReport report = runCampaign(LOG_CRASH, false, failedType::isInstance);
+
+    assertThat(report.earlierFindings())
+        .map(EarlierFinding::status)
+        .containsExactly(FindingStatus.ONGOING);
+    assertThat(finding.file()).exists();
+  }
+
+  @Test
+  void aMuteMatchesACarriedFinding() throws Exception {
+    String id = runCampaign(LOG_CRASH, true, task -> false).findings().get(0).getId();
+    String mute = "muted: [{id: %s, reason: known, until: 2999-01-01}]".formatted(id);
+
+    CampaignReport report = runCampaign(SNAPSHOT_CRASH + mute, true, task -> false);
+
+    assertThat(report.listMuteMatches().get(0).describeMatch())
+        .isEqualTo("matches " + id + " (ongoing)");
+    assertThat(report.formatHeadline()).endsWith("1 new, 1 ongoing, 1 muted");
+    assertThat(new Launcher(directory).readSummary(".").at("/mutes/0/findings/0").asText())
+        .isEqualTo(id);
+  }
+
   @Test
   void failFastWaitsForTheReruns() throws Exception {
     runCampaign(LOG_CRASH, true, task -> false);
@@ -154,10 +188,10 @@ class BaselineChainIT {
     Path canary = Files.writeString(directory.resolve("canary.jar"), "first");
     String text = "require: {canary: " + canary + "}";
     List<String> keys = new ArrayList<>();
-    keys.add(readInputs(text, Duration.ofSeconds(2), false).computeKey(build.id()));
-    keys.add(readInputs(text, Duration.ofSeconds(40), false).computeKey(build.id()));
+    keys.add(readInputs(text, Duration.ofSeconds(2), false).computeKey(build));
+    keys.add(readInputs(text, Duration.ofSeconds(40), false).computeKey(build));
     Files.writeString(canary, "second");
-    keys.add(readInputs(text, Duration.ofSeconds(40), false).computeKey(build.id()));
+    keys.add(readInputs(text, Duration.ofSeconds(40), false).computeKey(build));
 
     assertThat(keys).doesNotHaveDuplicates();
   }

@@ -35,6 +35,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,7 +195,10 @@ class CampaignTasksIT {
     CampaignConfig config = ConfigReader.parse("test", SHORT_RUNS);
     try (Build build = loadBuild()) {
       List<String> keys =
-          new ArrayList<>(List.of(readInputs(build, config).computeKey("other build")));
+          new ArrayList<>(
+              List.of(
+                  readInputs(build, config)
+                      .computeKey(new Build(build.bundle(), "other build", build.target()))));
       for (CampaignConfig variant :
           List.of(
               config,
@@ -201,12 +206,40 @@ class CampaignTasksIT {
               config.withOption(Option.RUNS, 2),
               config.withOption(Option.STRATEGY, Strategy.RANDOM),
               ConfigReader.createDefault())) {
-        keys.add(readInputs(build, variant).computeKey(build.id()));
+        keys.add(readInputs(build, variant).computeKey(build));
       }
 
       assertThat(keys)
           .doesNotHaveDuplicates()
-          .contains(readInputs(build, config).computeKey(build.id()));
+          .contains(readInputs(build, config).computeKey(build));
+    }
+  }
+
+  @Test
+  void theKeyCoversTheOrderOfJarsButNotTheirPaths() throws Exception {
+    Path first = writeResourceJar("first.jar", 1);
+    Path second = writeResourceJar("second.jar", 2);
+
+    assertThat(computeKeyWithDependencies(first, second))
+        .isEqualTo(computeKeyWithDependencies(writeResourceJar("third.jar", 1), second))
+        .isNotEqualTo(computeKeyWithDependencies(second, first));
+  }
+
+  private Path writeResourceJar(String name, int content) throws IOException {
+    Path jar = directory.resolve(name);
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
+      output.putNextEntry(new ZipEntry("resource"));
+      output.write(content);
+    }
+    return jar;
+  }
+
+  private String computeKeyWithDependencies(Path... jars) throws IOException {
+    TargetBundle raft = TargetBundle.locate(Main.getHome(), "raft", List.of());
+    try (Build build =
+        Build.loadBuild(
+            new TargetBundle("raft", raft.adapterJars(), raft.libraryJars(), List.of(jars)))) {
+      return readInputs(build, ConfigReader.parse("test", SHORT_RUNS)).computeKey(build);
     }
   }
 

@@ -116,6 +116,11 @@ public record FindingFile(String path, String id, String group, String text, boo
    * remove a finding from the gate.
    */
   public static List<FindingFile> readSaved(Path path) throws IOException {
+    return listSavedFiles(path).stream().map(file -> readFile(file, null, true)).toList();
+  }
+
+  /** Returns the files that {@link #readSaved} reads for {@code path}. */
+  public static List<Path> listSavedFiles(Path path) throws IOException {
     List<Path> files = Files.isDirectory(path) ? listFindingFiles(path) : List.of(path);
     if (files.isEmpty()) {
       throw new ConfigException(
@@ -123,7 +128,7 @@ public record FindingFile(String path, String id, String group, String text, boo
               + path
               + " holds no finding file; add one, or remove the directory from saved_findings");
     }
-    return files.stream().map(file -> readFile(file, null, true)).toList();
+    return files;
   }
 
   private static List<Path> listFindingFiles(Path directory) throws IOException {

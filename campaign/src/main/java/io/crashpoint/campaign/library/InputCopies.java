@@ -32,10 +32,10 @@ public final class InputCopies implements AutoCloseable {
 
   /** Copies the jars of {@code bundle}, and the jars beside them that a campaign reads. */
   public TargetBundle copyBundle(TargetBundle bundle) {
+    // This refuses an unusable jar under the path that the user gave.
+    var unused = bundle.computeBuildId();
     bundle.listInstalledJars().forEach(this::copyFile);
     bundle.libraryJars().forEach(jar -> copyFile(TargetBundle.locateSources(jar)));
-    // This refuses an unusable earlier jar under the path that the user gave.
-    var unused = bundle.listEarlierBundles();
     return bundle.mapJars(this::copyFile);
   }
 
@@ -59,13 +59,9 @@ public final class InputCopies implements AutoCloseable {
   }
 
   /** Returns the paths that {@link #copyBundle} replaced in {@code copy}. */
-  public List<Path> listOriginals(TargetBundle copy) {
+  private List<Path> listOriginals(TargetBundle copy) {
     Path root = Objects.requireNonNull(directory.getRoot());
-    return Stream.of(
-            copy.adapterJars(), copy.libraryJars(), copy.dependencyJars(), copy.earlierJars())
-        .flatMap(List::stream)
-        .map(jar -> root.resolve(directory.relativize(jar)))
-        .toList();
+    return copy.listAllJars().stream().map(jar -> root.resolve(directory.relativize(jar))).toList();
   }
 
   /**

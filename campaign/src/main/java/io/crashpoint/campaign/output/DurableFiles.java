@@ -3,6 +3,7 @@ package io.crashpoint.campaign.output;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
+import java.nio.file.AtomicMoveNotSupportedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -18,11 +19,25 @@ public final class DurableFiles {
     Path temporary = createDirectories(getParent(file)).resolve(temporaryName);
     Files.copy(content, temporary, StandardCopyOption.REPLACE_EXISTING);
     syncPath(temporary);
-    moveFile(temporary, file);
+    renameFile(temporary, file);
   }
 
-  /** Replaces {@code target} atomically, and creates its directory. */
+  /**
+   * Replaces {@code target} atomically, and creates its directory. Between two file systems, {@code
+   * source} is deleted once its copy is durable.
+   */
   public static void moveFile(Path source, Path target) throws IOException {
+    try {
+      renameFile(source, target);
+    } catch (AtomicMoveNotSupportedException crossDevice) {
+      try (InputStream content = Files.newInputStream(source)) {
+        writeFile(target, content, FileManifest.TEMPORARY_NAME);
+      }
+      deleteFile(source);
+    }
+  }
+
+  private static void renameFile(Path source, Path target) throws IOException {
     Path directory = createDirectories(getParent(target));
     Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory);

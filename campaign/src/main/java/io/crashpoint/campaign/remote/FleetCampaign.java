@@ -78,7 +78,7 @@ public final class FleetCampaign {
     labels.put("seed", Long.toString(config.getLong(Option.SEED)));
     return host.submitCampaign(
         new Submission(
-            inputs.computeKey(build.id()),
+            inputs.computeKey(build),
             codec.encodeValue(specification),
             Stream.concat(
                     specification.hashesByPath().values().stream(),
