@@ -1,52 +1,68 @@
 package io.crashpoint.server.http;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
-/** A fair semaphore that blocks no thread. */
+/** A fair semaphore with weighted permits that blocks no thread. */
+@SuppressWarnings("CollectionUndefinedEquality") // Permits are compared by identity.
 final class AsyncSemaphore {
-  private final IntSupplier permitCount;
-  private final Set<CompletableFuture<Void>> waiters = new LinkedHashSet<>();
-  private int grantedCount;
+  private final LongSupplier capacity;
+  private final Map<CompletableFuture<Void>, Long> waitingWeights = new LinkedHashMap<>();
+  private final Map<CompletableFuture<Void>, Long> grantedWeights = new HashMap<>();
+  private long totalGrantedWeight;
 
-  AsyncSemaphore(IntSupplier permitCount) {
-    this.permitCount = permitCount;
+  AsyncSemaphore(LongSupplier capacity) {
+    this.capacity = capacity;
   }
 
-  /** Returns a permit that completes when it is granted. Release it once, granted or not. */
-  synchronized CompletableFuture<Void> requestPermit() {
+  /**
+   * Returns a permit that completes when it is granted. Release it once, granted or not. Its {@code
+   * weight} must not exceed the capacity.
+   */
+  CompletableFuture<Void> requestPermit(long weight) {
     CompletableFuture<Void> permit = new CompletableFuture<>();
-    if (grantedCount < permitCount.getAsInt()) {
-      grantedCount++;
-      permit.complete(null);
-    } else {
-      waiters.add(permit);
+    synchronized (this) {
+      waitingWeights.put(permit, weight);
     }
+    grantPermits();
     return permit;
   }
 
   void releasePermit(CompletableFuture<Void> permit) {
-    CompletableFuture<Void> successor = transferPermit(permit);
-    if (successor != null) {
-      successor.complete(null);
+    synchronized (this) {
+      if (waitingWeights.remove(permit) == null) {
+        totalGrantedWeight -= Objects.requireNonNull(grantedWeights.remove(permit));
+      }
     }
+    grantPermits();
   }
 
-  @SuppressWarnings("CollectionUndefinedEquality") // Permits are compared by identity.
-  private synchronized @Nullable CompletableFuture<Void> transferPermit(
-      CompletableFuture<Void> permit) {
-    if (waiters.remove(permit)) {
-      return null;
+  /** Completes the permits outside the lock, because that runs their callbacks. */
+  private void grantPermits() {
+    admitWaiters().forEach(permit -> permit.complete(null));
+  }
+
+  private synchronized List<CompletableFuture<Void>> admitWaiters() {
+    List<CompletableFuture<Void>> permits = new ArrayList<>();
+    Iterator<Map.Entry<CompletableFuture<Void>, Long>> waiters =
+        waitingWeights.entrySet().iterator();
+    while (waiters.hasNext()) {
+      Map.Entry<CompletableFuture<Void>, Long> waiter = waiters.next();
+      if (totalGrantedWeight + waiter.getValue() > capacity.getAsLong()) {
+        break;
+      }
+      totalGrantedWeight += waiter.getValue();
+      grantedWeights.put(waiter.getKey(), waiter.getValue());
+      permits.add(waiter.getKey());
+      waiters.remove();
     }
-    if (waiters.isEmpty()) {
-      grantedCount--;
-      return null;
-    }
-    CompletableFuture<Void> successor = waiters.iterator().next();
-    waiters.remove(successor);
-    return successor;
+    return permits;
   }
 }

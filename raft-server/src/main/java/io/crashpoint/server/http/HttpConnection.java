@@ -179,7 +179,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void waitForPermit(ChannelHandlerContext context) {
     state = State.WAITING_FOR_PERMIT;
     restartTimer(context, PERMIT_TIMEOUT_SECONDS);
-    permit = limits.largeRequestPermits.requestPermit();
+    permit = limits.largeRequestPermits.requestPermit(reader.estimateMemoryBytes());
     permit.thenRun(
         () -> runInState(context, State.WAITING_FOR_PERMIT, () -> startReading(context)));
   }

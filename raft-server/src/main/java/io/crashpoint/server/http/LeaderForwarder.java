@@ -74,7 +74,7 @@ final class LeaderForwarder {
     }
     CompletableFuture<ApiResponse> answer =
         new CompletableFuture<ApiResponse>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
-    CompletableFuture<Void> permit = connectionPermits.requestPermit();
+    CompletableFuture<Void> permit = connectionPermits.requestPermit(1);
     permit
         .thenCompose(granted -> sendRequest(request, leaderId, leader, answer))
         .thenApply(answer::complete)

@@ -55,6 +55,18 @@ final class RequestReader {
     return byteCount;
   }
 
+  /** Returns the size of the complete request. Its body counts twice, as buffer and as copy. */
+  long estimateMemoryBytes() {
+    if (head == null) {
+      return ClientLimits.MAX_REQUEST_BYTES;
+    }
+    long bodyBytes =
+        HttpUtil.isTransferEncodingChunked(head)
+            ? ClientLimits.MAX_VALUE_BYTES
+            : HttpUtil.getContentLength(head, 0L);
+    return Math.min(ClientLimits.MAX_REQUEST_BYTES, byteCount - body.size() + 2 * bodyBytes);
+  }
+
   boolean isComplete() {
     return complete;
   }

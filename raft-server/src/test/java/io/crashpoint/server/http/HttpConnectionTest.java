@@ -13,12 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HttpConnectionTest {
-  /** 256 bytes for each connection, and one large request. */
+  /** 256 bytes for each connection, and one request of the largest size. */
   private final ClientLimits limits = new ClientLimits(512 << 10);
 
   private final List<String> targets = new ArrayList<>();
@@ -79,7 +80,7 @@ class HttpConnectionTest {
   void largeRequestWaitsForPermitOrGets503() {
     EmbeddedChannel expiring = createChannel();
     EmbeddedChannel waiting = createChannel();
-    String request = formatRequest("/a", "", "x".repeat(1000));
+    String request = formatRequest("/" + "a".repeat(1000), "", "x");
     List.of(channel, expiring, waiting)
         .forEach(sender -> sendText(sender, request.substring(0, 500)));
     expiring.advanceTimeBy(HttpConnection.PERMIT_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -93,6 +94,23 @@ class HttpConnectionTest {
     assertThat(waiting.config().isAutoRead()).isTrue();
     sendText(waiting, request.substring(500));
     assertThat(readStatuses(waiting)).containsExactly(200);
+  }
+
+  @Test
+  void pausedUploadsReserveOnlyTheirOwnSize() {
+    String request = formatRequest("/a", "", "x".repeat(20_000));
+    List<EmbeddedChannel> uploads = Stream.generate(this::createChannel).limit(9).toList();
+    for (EmbeddedChannel upload : uploads) {
+      sendText(upload, request.substring(0, 500));
+      upload.runPendingTasks();
+    }
+    assertThat(uploads.subList(0, 8)).allMatch(upload -> upload.config().isAutoRead());
+    assertThat(uploads.get(8).config().isAutoRead()).isFalse();
+
+    for (EmbeddedChannel upload : uploads) {
+      sendText(upload, request.substring(500));
+      assertThat(readStatuses(upload)).containsExactly(200);
+    }
   }
 
   private EmbeddedChannel createChannel() {
