@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +60,20 @@ class KnownBugCheck {
       cluster.startNode(B);
 
       assertNoLeaderIsElected(cluster);
+    }
+  }
+
+  @Test
+  void missingLastSegmentWithDamagedIndexStopsTheNode() throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 1, 1)) {
+      cluster.writeText("b".repeat(10));
+      cluster.stopNode(A);
+      try (Stream<Path> segments = Files.list(cluster.getDirectory(A).resolve("log"))) {
+        Files.delete(segments.max(Path::compareTo).orElseThrow());
+      }
+      TestFiles.flipBit(cluster.getDirectory(A).resolve("acknowledged-index"), 10);
+
+      assertThat(cluster.startNode(A).failure).as("node without the committed entry").isNotNull();
     }
   }
 

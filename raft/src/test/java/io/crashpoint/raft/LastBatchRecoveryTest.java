@@ -78,6 +78,19 @@ class LastBatchRecoveryTest {
   }
 
   @Test
+  void stopsOnMissingSegmentAndDamagedIndex() throws IOException {
+    cluster.startNode(A);
+    cluster.writeText("c");
+    cluster.awaitResult(cluster.getNode(A).takeSnapshot());
+    cluster.writeText("d");
+    cluster.stopNode(A);
+    Files.delete(segment);
+    TestFiles.flipBit(indexFile, 10);
+
+    assertThat(cluster.startNode(A).failure).isInstanceOf(CorruptStorageException.class);
+  }
+
+  @Test
   void recoversFromTornIndex() throws IOException {
     TestFiles.flipBit(indexFile, 10);
 

@@ -154,6 +154,13 @@ final class HistoryRecovery {
               + ", before the acknowledged index "
               + index);
     }
+    // A reset replaces the index atomically before it deletes a segment.
+    if (index == AcknowledgedIndexFile.UNREADABLE
+        && segments.isEmpty()
+        && startMode != StartMode.RESTORED) {
+      throw new CorruptStorageException(
+          logDirectory, "there is no segment, and the acknowledged index is damaged");
+    }
     return index;
   }
 
