@@ -87,6 +87,37 @@ class BacklogTest {
   }
 
   @Test
+  void leaderLimitsQueriesThatWaitForTheStateMachine() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS, 3, 3);
+    cluster.getMember(A).applyDelayMillis = 500;
+    RaftNode leader = cluster.getNode(A);
+    byte[] query = new byte[BACKLOG_ENTRY_COUNT * ENTRY_BYTES];
+    CompletableFuture<byte[]> admitted = leader.executeQuery(query);
+    cluster.runFor(50);
+
+    CompletableFuture<byte[]> rejected = leader.executeQuery(query);
+
+    cluster.awaitResult(admitted);
+    assertThat(rejected).isCompletedExceptionally();
+    assertThat(cluster.awaitFailure(rejected)).isEqualTo(RaftException.Reason.REJECTED);
+    cluster.awaitResult(leader.executeQuery(query));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 20, 40})
+  void followerCatchesUpIfBacklogFillsDuringFirstChunk(int chunkBytes) throws IOException {
+    RaftSettings settings =
+        new RaftSettings(200, chunkBytes, 2, 0, 4, 2, 10, 100, 1000, true, 4 * ENTRY_BYTES);
+    TestCluster.Member follower = startWithLaggingFollower(settings);
+    follower.snapshotDelayMillis = 100;
+
+    proposeCommands(500);
+
+    assertThat(follower.installCount).isBetween(1, 2);
+    assertThat(follower.durableIndex).isGreaterThan(cluster.getMember(A).durableIndex - 4);
+  }
+
+  @Test
   void followerWithSlowStateMachineStopsReceiving() throws IOException {
     cluster = TestCluster.startServing(directory, SETTINGS.withSnapshotPolicy(0, 0), 3, 3);
     cluster.getMember(C).applyDelayMillis = 2000;

@@ -34,6 +34,7 @@ final class Applier {
   private long queuedIndex;
   private long appliedIndex;
   private long queuedBytes;
+  private long queryBytes;
 
   Applier(NodeContext context, RaftLog log, StateMachine stateMachine) {
     this.context = context;
@@ -54,6 +55,15 @@ final class Applier {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  int getQueryCount() {
+    return runningQueries.size();
+  }
+
+  /** Returns the size of the queries that wait for the state machine. */
+  long getQueryBytes() {
+    return queryBytes;
   }
 
   int getProposalCount() {
@@ -89,11 +99,17 @@ final class Applier {
 
   void executeQuery(byte[] query, CompletableFuture<byte[]> future) {
     runningQueries.addLast(future);
+    queryBytes += query.length;
     queue.submitSteps(
         () -> {
           byte[] result = copyResult(stateMachine.executeQuery(query));
-          context.executors().runOnProtocol(() -> runningQueries.removeFirst().complete(result));
+          context.executors().runOnProtocol(() -> finishQuery(query.length, result));
         });
+  }
+
+  private void finishQuery(int byteCount, byte[] result) {
+    queryBytes -= byteCount;
+    runningQueries.removeFirst().complete(result);
   }
 
   /** Passes the state at {@link #getQueuedIndex} to {@code consumer}, on the apply executor. */

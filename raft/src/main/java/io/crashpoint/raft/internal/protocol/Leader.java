@@ -119,11 +119,11 @@ final class Leader {
   }
 
   void executeQuery(byte[] query, CompletableFuture<byte[]> future) {
-    if (reads.getSize() >= MAX_PENDING_REQUESTS) {
+    long queryBytes = reads.getQueryBytes() + replica.applier().getQueryBytes();
+    if (reads.getSize() + replica.applier().getQueryCount() >= MAX_PENDING_REQUESTS) {
       rejectRequest(future, MAX_PENDING_REQUESTS + " reads are pending");
-    } else if (reads.getQueryBytes() >= context.settings().maxBacklogBytes()) {
-      rejectRequest(
-          future, "pending reads of " + reads.getQueryBytes() + " bytes reach maxBacklogBytes");
+    } else if (queryBytes >= context.settings().maxBacklogBytes()) {
+      rejectRequest(future, "pending reads of " + queryBytes + " bytes reach maxBacklogBytes");
     } else {
       reads.addRead(query, future);
       advanceReads();

@@ -135,8 +135,7 @@ final class PeerReplicator {
     if (response.matchIndex() > matchIndex && maxCatchUpLag > 0) {
       // Half of the peer's rate, so that its lag shrinks.
       throttle.recordProgress(log.countBytes(matchIndex, response.matchIndex()) / 2);
-    } else if (snapshotSender != null
-        && response.matchIndex() >= snapshotSender.getSnapshotIndex()) {
+    } else if (isInstallAcknowledged(response.matchIndex())) {
       throttle.recordProgress(0);
     }
     if (response.matchIndex() > log.getLastIndex()) {
@@ -177,6 +176,12 @@ final class PeerReplicator {
 
   void handleChunkRequest(Message.ChunkRequest request) {
     recordContact(0);
+    if (request.nextOffset() > 0
+        && (snapshotSender == null
+            || request.snapshotIndex() < snapshotSender.getSnapshotIndex())) {
+      // The peer stored a chunk of a dropped transfer, so it is slow and has not stalled.
+      throttle.recordProgress(0);
+    }
     if (snapshotSender == null
         || request.snapshotIndex() != snapshotSender.getSnapshotIndex()
         || request.nextOffset() == snapshotSender.getOffset()) {
@@ -281,6 +286,12 @@ final class PeerReplicator {
     if (isBacklogFull()) {
       throttle.chargeBytes(Encoding.getCommandSize(commandBytes));
     }
+  }
+
+  /** The install of a dropped transfer counts too; else each later one would be dropped as well. */
+  private boolean isInstallAcknowledged(long acknowledgedIndex) {
+    return acknowledgedIndex > matchIndex
+        && (snapshotSender != null || acknowledgedIndex < log.getBaseIndex());
   }
 
   private boolean isBacklogFull() {
