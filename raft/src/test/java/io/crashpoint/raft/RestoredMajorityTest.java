@@ -1,0 +1,56 @@
+package io.crashpoint.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A majority that is restored from a backup forks the history of the remaining voter. */
+class RestoredMajorityTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final int C = 2;
+  private static final List<Integer> MAJORITY = List.of(A, B);
+
+  @TempDir Path directory;
+
+  /** With an election after the backup, the next term of the backup is in use on both branches. */
+  @ParameterizedTest
+  @CsvSource({"true,false,1", "true,true,1", "true,true,30", "false,true,1", "false,true,30"})
+  void intactVoterStopsUntilItIsEmptied(boolean compacted, boolean reelected, int writeCount)
+      throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3)) {
+      for (int nodeId : MAJORITY) {
+        TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+      }
+      if (reelected) {
+        cluster.awaitResult(cluster.getNode(A).transferLeadership(B));
+      }
+      cluster.writeText("b".repeat(20));
+      cluster.awaitText(C, "a" + "b".repeat(20));
+      if (compacted) {
+        cluster.awaitResult(cluster.getNode(C).takeSnapshot());
+      }
+      cluster.setIsolated(C, true);
+      MAJORITY.forEach(cluster::stopNode);
+      cluster.runFor(10);
+      for (int nodeId : MAJORITY) {
+        TestFiles.replaceTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+        cluster.startNode(nodeId, StartMode.TRUSTED);
+      }
+      cluster.writeText("c".repeat(writeCount));
+
+      cluster.setIsolated(C, false);
+      cluster.runFor(1000);
+
+      assertThat(cluster.getMember(C).failure).hasMessageContaining("empty this node's directory");
+      TestFiles.deleteTree(cluster.getDirectory(C));
+      cluster.startNode(C);
+      cluster.awaitText(C, "a" + "c".repeat(writeCount));
+    }
+  }
+}
