@@ -32,8 +32,6 @@ public final class TraceDirectoryReader {
       Pattern.compile(
           "manifest\\.json(\\.[0-9a-f-]{36})?|[A-Z]\\.incarnation(\\.[0-9]+\\.tmp)?|\\.DS_Store");
 
-  private record Cursor(TraceFileReader reader, TraceRecord record) {}
-
   /** A trace of at most this many events, about 30 MB in memory, is parsed only once. */
   private static final int MAX_CACHED_RECORD_COUNT = 250_000;
 
@@ -72,16 +70,9 @@ public final class TraceDirectoryReader {
       cachedRecords.forEach(record -> record.sendTo(sink));
       return;
     }
-    if (nodeReaders.isEmpty()) {
-      for (Path file : files) {
-        nodeReaders.addAll(NodeRecordReader.scanFile(file));
-      }
-    }
     List<TraceRecord> records = new ArrayList<>();
     var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
-    var queue =
-        new PriorityQueue<>(Comparator.comparing(NodeRecordReader::getRecord, POSITION_ORDER));
-    queue.addAll(nodeReaders);
+    PriorityQueue<NodeRecordReader> queue = createQueue(POSITION_ORDER);
     try {
       while (!queue.isEmpty()) {
         NodeRecordReader reader = queue.remove();
@@ -91,16 +82,10 @@ public final class TraceDirectoryReader {
         if (records.size() <= MAX_CACHED_RECORD_COUNT) {
           records.add(record);
         }
-        if (reader.advanceRecord()) {
-          queue.add(reader);
-        } else {
-          reader.close();
-        }
+        advanceReader(queue, reader);
       }
     } finally {
-      for (NodeRecordReader reader : nodeReaders) {
-        reader.close();
-      }
+      closeReaders();
     }
     cachedRecords = records.size() <= MAX_CACHED_RECORD_COUNT ? records : null;
   }
@@ -112,40 +97,53 @@ public final class TraceDirectoryReader {
    */
   public boolean readByStep(EventSink sink, Runnable gapListener) throws IOException {
     var positions = new TraceRecord[NodeSet.MAX_NODE_COUNT];
-    var cursors =
-        new PriorityQueue<Cursor>(Comparator.comparingLong(cursor -> cursor.record().step()));
-    List<TraceFileReader> readers = new ArrayList<>();
+    PriorityQueue<NodeRecordReader> queue =
+        createQueue(Comparator.comparingLong(TraceRecord::step));
     try {
-      for (Path file : files) {
-        var reader = new TraceFileReader(file);
-        readers.add(reader);
-        addNextRecord(cursors, reader);
-      }
-      for (long nextStep = 0; !cursors.isEmpty(); ) {
-        Cursor cursor = cursors.remove();
-        if (cursor.record().step() < nextStep) {
+      for (long nextStep = 0; !queue.isEmpty(); ) {
+        NodeRecordReader reader = queue.remove();
+        TraceRecord record = reader.getRecord();
+        if (record.step() < nextStep) {
           return false;
-        } else if (cursor.record().step() > nextStep) {
+        } else if (record.step() > nextStep) {
           gapListener.run();
         }
-        nextStep = cursor.record().step() + 1;
-        advancePosition(positions, cursor.record(), cursor.reader()::formatLocation);
-        cursor.record().sendTo(sink);
-        addNextRecord(cursors, cursor.reader());
+        nextStep = record.step() + 1;
+        advancePosition(positions, record, reader::formatLocation);
+        record.sendTo(sink);
+        advanceReader(queue, reader);
       }
       return true;
     } finally {
-      for (TraceFileReader reader : readers) {
-        reader.close();
-      }
+      closeReaders();
     }
   }
 
-  private static void addNextRecord(PriorityQueue<Cursor> cursors, TraceFileReader reader)
+  /** Returns a reader for each node of each file, in the {@code order} of their current records. */
+  private PriorityQueue<NodeRecordReader> createQueue(Comparator<TraceRecord> order)
       throws IOException {
-    TraceRecord record = reader.readRecord();
-    if (record != null) {
-      cursors.add(new Cursor(reader, record));
+    if (nodeReaders.isEmpty()) {
+      for (Path file : files) {
+        nodeReaders.addAll(NodeRecordReader.scanFile(file));
+      }
+    }
+    var queue = new PriorityQueue<>(Comparator.comparing(NodeRecordReader::getRecord, order));
+    queue.addAll(nodeReaders);
+    return queue;
+  }
+
+  private static void advanceReader(PriorityQueue<NodeRecordReader> queue, NodeRecordReader reader)
+      throws IOException {
+    if (reader.advanceRecord()) {
+      queue.add(reader);
+    } else {
+      reader.close();
+    }
+  }
+
+  private void closeReaders() throws IOException {
+    for (NodeRecordReader reader : nodeReaders) {
+      reader.close();
     }
   }
 

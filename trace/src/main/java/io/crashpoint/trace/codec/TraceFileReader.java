@@ -1,6 +1,5 @@
 package io.crashpoint.trace.codec;
 
-import io.crashpoint.trace.NodeSet;
 import java.io.ByteArrayOutputStream;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -26,7 +25,7 @@ final class TraceFileReader implements Closeable {
   private int limit;
   private long lineNumber;
   private boolean endReached;
-  private final int[] lastIncarnations = new int[NodeSet.MAX_NODE_COUNT];
+  private final CutLineTracker cutLines = new CutLineTracker();
 
   TraceFileReader(Path file) throws IOException {
     this.file = file;
@@ -45,13 +44,13 @@ final class TraceFileReader implements Closeable {
 
   /**
    * Returns the next record, or null at the end. A cut line is skipped if it ends the file or an
-   * incarnation; anywhere else it is damage.
+   * incarnation; anywhere else it is damage, which is reported at the end of the file.
    */
   @Nullable TraceRecord readRecord() throws IOException {
     TraceFormatException cutLine = null;
     long cutLineCount = 0;
+    TraceRecord record = null;
     for (byte[] line = readLine(); line != null; line = readLine()) {
-      TraceRecord record = null;
       try {
         record = codec.decodeLine(line);
       } catch (IllegalArgumentException exception) {
@@ -64,18 +63,18 @@ final class TraceFileReader implements Closeable {
         cutLineCount++;
       }
       if (record != null) {
-        int restartCount = record.incarnation() - Math.max(1, lastIncarnations[record.node()]);
-        if (cutLine != null && cutLineCount > restartCount) {
-          throw cutLine;
-        }
-        lastIncarnations[record.node()] = record.incarnation();
-        return record;
+        break;
       }
     }
-    if (cutLine != null && cutLineCount > 1) {
-      throw cutLine;
+    if (cutLine != null) {
+      cutLines.addCutLines(cutLine, cutLineCount);
     }
-    return null;
+    if (record == null) {
+      cutLines.finishFile();
+    } else {
+      cutLines.addRecord(record);
+    }
+    return record;
   }
 
   /** Returns the file and line of the last record. */

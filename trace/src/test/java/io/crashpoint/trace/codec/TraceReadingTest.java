@@ -148,4 +148,38 @@ class TraceReadingTest {
     assertThat(directory.resolve("manifest.json")).content().contains("\"version\" : 2");
     assertThat(readEvents(directory)).containsExactly(event);
   }
+
+  @Test
+  void ordersConcatenatedFilesByStep() throws IOException {
+    for (int step : new int[] {0, 2, 1, 3}) {
+      appendText(
+          "all.ndjson",
+          formatLine(NodeSet.formatNode(step % 2), 1, step / 2 + ",\"step\":" + step));
+    }
+    List<Integer> nodes = new ArrayList<>();
+    boolean ordered =
+        new TraceDirectoryReader(directory)
+            .readByStep((node, incarnation, sequence, event) -> nodes.add(node), nodes::clear);
+    assertThat(ordered).isTrue();
+    assertThat(nodes).containsExactly(0, 1, 0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void skipsACutLineBeforeRecordsOfOtherNodes(boolean restarted) throws IOException {
+    appendText(
+        "all.ndjson",
+        formatLine("B", 1, 0) + formatLine("A", 1, 0) + "{\"no\n" + formatLine("A", 1, 1));
+    appendText("all.ndjson", restarted ? formatLine("B", 2, 0) : formatLine("A", 1, 2));
+    assertThat(readEvents(directory)).hasSize(4);
+  }
+
+  @Test
+  void refusesACutLineInsideAnIncarnationOfASharedFile() throws IOException {
+    appendText(
+        "all.ndjson",
+        formatLine("B", 1, 0) + formatLine("A", 1, 0) + "{\"no\n" + formatLine("A", 1, 2));
+    assertThatThrownBy(() -> readEvents(directory))
+        .hasMessageContaining("all.ndjson:3: invalid JSON");
+  }
 }
