@@ -8,7 +8,6 @@ import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.OrderedValidator;
-import io.crashpoint.model.validation.UnorderedValidator;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
@@ -56,7 +55,7 @@ final class ValidateCommand implements Callable<Integer> {
       ValidationResult result =
           hasSteps
               ? validator.finishTrace(reader::readByNode)
-              : UnorderedValidator.validateTrace(manifest, reader::readByNode);
+              : validator.finishWithoutOrder(reader::readByNode);
       boolean ordered = hasSteps && !validator.mayLackEvents();
       output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
       return ExitStatus.convertVerdict(result.verdict());

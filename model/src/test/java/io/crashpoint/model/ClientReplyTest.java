@@ -142,4 +142,21 @@ class ClientReplyTest {
         script.emitEvent(A, new Event.ConfigurationApplied(2, applied ? ABCD : ABC)),
         applied ? PASS : INCONCLUSIVE);
   }
+
+  @ParameterizedTest
+  @CsvSource({"LOG,true", "MESSAGES,true", "MESSAGES,false"})
+  void passesNoReplyForSupersededVoters(ClaimLevel level, boolean restarted) {
+    Script script =
+        createCluster(ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(level))
+            .proposeConfiguration(A, ABCD)
+            .saveEntries(A, B, C)
+            .emitEvent(A, new Event.ConfigurationApplied(2, ABCD));
+    if (restarted) {
+      script.restartNode(A).electLeader(A, 2, B, C);
+    } else {
+      acknowledgeChange(script, ABCD);
+    }
+    assertOrdered(script, PASS);
+    assertOutcome(acknowledgeChange(script, ABC), INCONCLUSIVE);
+  }
 }

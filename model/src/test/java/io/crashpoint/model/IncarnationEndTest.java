@@ -151,7 +151,27 @@ class IncarnationEndTest {
       script.saveEntries(A, B);
     }
     script.records.removeIf(record -> record.node() == A && record.sequence() >= tailStart);
-    assertOutcome(script.startNode(A).recoverNode(A, 2), PASS);
+    assertUnordered(script.startNode(A).recoverNode(A, 2), PASS);
+    // Without a peer's receipt, the same records are a complete trace with an invented entry.
+    assertOrdered(script, replicated ? PASS : INCONCLUSIVE);
+  }
+
+  @Test
+  void passesNoViolationAtARecoveryWithoutACrashRecord() {
+    Script script = createCluster().proposeCommand(A).receiveEntries(A, B).syncLog(B).startNode(B);
+    assertOrdered(
+        script.recoverNode(B, script.nodes[B].log, 0, state -> state.commitIndex = 2),
+        INCONCLUSIVE);
+  }
+
+  @Test
+  void passesNoViolationThatPrecedesARepeatedStep() throws IOException {
+    Script script = createCluster().proposeCommand(A).receiveEntries(A, B).commitIndex(B, 2);
+    var validator = new OrderedValidator(new TraceManifest(script.profile, script.initial, false));
+    script.records.forEach(record -> record.sendTo(validator));
+    ValidationResult result =
+        validator.finishWithoutOrder(sink -> script.records.forEach(record -> record.sendTo(sink)));
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   @Test

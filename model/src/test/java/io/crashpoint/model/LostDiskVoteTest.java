@@ -16,6 +16,7 @@ import io.crashpoint.trace.Message;
 import io.crashpoint.trace.ProtocolProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The votes of a node whose disk was replaced. */
@@ -65,5 +66,31 @@ class LostDiskVoteTest {
         .saveEntries(B, C, Script.D);
     assertOrdered(script, ownVoteNeeded ? "two-candidates" : PASS);
     assertUnordered(script, ownVoteNeeded ? "two-candidates" : PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "MESSAGES,BY_VOTES,true",
+    "MESSAGES,BY_VOTES,false",
+    "LOG,BY_COORDINATOR,true",
+    "LOG,BY_COORDINATOR,false"
+  })
+  void excusesASecondVoteOnlyIfTheCandidateMayHaveAPair(
+      ClaimLevel level, ProtocolProfile.LeaderElection election, boolean candidateHasChange) {
+    ProtocolProfile profile =
+        ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(level).withLeaderElection(election);
+    Script script =
+        new Script(profile, new Configuration(0b110, 0, 0), 3)
+            .electLeader(B, 1, C)
+            .saveEntries(B, C)
+            .proposeConfiguration(B, ABC)
+            .saveEntries(B, A)
+            .emitEvent(B, new Event.ConfigurationApplied(2, ABC));
+    if (candidateHasChange) {
+      script.saveEntries(B, C).emitEvent(C, new Event.ConfigurationApplied(2, ABC));
+    }
+    assertOrdered(
+        loseVote(script).storeVote(C, 2, C).grantVote(B, C),
+        candidateHasChange ? "two-candidates" : PASS);
   }
 }

@@ -13,6 +13,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,5 +57,26 @@ class SnapshotContentTest {
     (installed ? script.installSnapshot(A, C) : script.saveEntries(A, C))
         .emitEvent(C, new Event.SnapshotSaved(script.getMetadata(script.nodes[A].log)));
     assertOutcome(script, installed ? PASS : "index-disagrees-with-content");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsACaptureOfTheSameIncarnationsRecovery(boolean captureDropped) {
+    Script script = createSnapshotOfTwoCommands().crashNode(B).startNode(B);
+    if (captureDropped) {
+      script.skipEvents(B, 1);
+    } else {
+      script.emitEvent(B, new Event.SnapshotCaptured(script.getState(B, 2)));
+    }
+    Consumer<Recovery> replayLog =
+        state -> {
+          state.commitIndex = 3;
+          state.state = script.getState(B, 3);
+        };
+    Event saved = new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2)));
+    assertOutcome(
+        script.recoverNode(B, script.nodes[B].log, 0, replayLog).emitEvent(B, saved), PASS);
+    assertOutcome(
+        script.restartNode(B, replayLog).emitEvent(B, saved), "index-disagrees-with-content");
   }
 }

@@ -11,6 +11,7 @@ import static io.crashpoint.model.TraceAssertions.PASS;
 import static io.crashpoint.model.TraceAssertions.assertOutcome;
 import static io.crashpoint.model.TraceAssertions.assertUnordered;
 
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
@@ -109,8 +110,70 @@ class TraceStartTest {
     assertOutcome(script, "quorums-do-not-overlap");
   }
 
+  /** The recording begins inside each node's first incarnation, after index 1. */
+  private static Script createRotatedRecording() {
+    Script script =
+        new Script(ProtocolProfile.JOINT_CONSENSUS, ABC, 3)
+            .electLeader(A, 1, B)
+            .saveEntries(A, B, C);
+    script.records.clear();
+    for (int count = 0; count < 5; count++) {
+      script.proposeCommand(A).saveEntries(A, B, C);
+    }
+    return script;
+  }
+
+  @Test
+  void checksQuorumsByTheVotersOfASavedSnapshot() {
+    assertUnordered(
+        createRotatedRecording().saveSnapshot(C).proposeCommand(A).saveEntries(A, B), PASS);
+    assertUnordered(
+        createRotatedRecording().saveSnapshot(C).proposeCommand(A).saveEntries(A),
+        "too-few-acknowledgements");
+  }
+
+  @Test
+  void checksCommitsBeforeTheFirstSnapshot() {
+    assertUnordered(
+        createRotatedRecording()
+            .proposeCommand(A)
+            .saveEntries(A)
+            .proposeCommand(A)
+            .saveEntries(A, B)
+            .saveSnapshot(B),
+        "too-few-acknowledgements");
+  }
+
+  @Test
+  void passesNoTraceWhoseVotersAreUnknown() {
+    assertUnordered(createRotatedRecording(), TraceAssertions.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checksABootstrapFromASnapshotWithoutALog(boolean stateDiffers) {
+    Script script = createUnstartedNodes(ABC, ClaimLevel.MESSAGES);
+    List<LogEntry> log = List.of(new LogEntry(1, 1, 51, null), new LogEntry(2, 1, 52, null));
+    script.startNode(A).recoverNode(A, log, 2, state -> {});
+    script.startNode(B).recoverNode(B, log, 0, state -> {});
+    StateDigest claimed = stateDiffers ? new StateDigest(2, 7, true) : script.getState(A, 2);
+    script.startNode(C).recoverNode(C, log, 2, state -> state.state = claimed);
+    script
+        .electLeader(A, 2, B)
+        .emitEvent(A, new Event.ClientCalled(1, 204))
+        .proposeCommand(A)
+        .saveEntries(A, B, C)
+        .restartNode(B)
+        .restartNode(C);
+    TraceAssertions.assertOrdered(script, stateDiffers ? "state-differs" : PASS);
+  }
+
   private static Script createUnstartedNodes(Configuration initial) {
-    var script = new Script(ProtocolProfile.JOINT_CONSENSUS, initial, 3);
+    return createUnstartedNodes(initial, ClaimLevel.LOG);
+  }
+
+  private static Script createUnstartedNodes(Configuration initial, ClaimLevel level) {
+    var script = new Script(ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(level), initial, 3);
     script.records.clear();
     Arrays.setAll(script.nodes, node -> new ScriptNode());
     return script;

@@ -114,4 +114,24 @@ class UnorderedQuorumTest {
             .proposeConfiguration(B, new Configuration(ABD.voters(), ABCD.voters(), 0)),
         "previous-change-uncommitted");
   }
+
+  @Test
+  void checksAnElectionThatOnlyAnEntryShows() {
+    assertOutcome(createCluster().storeVote(B, 2, B).proposeCommand(B), "too-few-votes");
+    Script script =
+        createCluster().storeVote(B, 2, B).grantVote(C, B).proposeCommand(B).saveEntries(B, C);
+    assertOutcome(script, PASS);
+    assertOutcome(script.proposeCommand(B).saveEntries(B), "too-few-acknowledgements");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void checksAnElectionThatOnlyAMessageShows(int missingEventCount) {
+    Script script =
+        createCluster()
+            .storeVote(B, 2, B)
+            .skipEvents(B, missingEventCount)
+            .deliverLeaderMessage(B, A, Message.Kind.HEARTBEAT, 0);
+    assertUnordered(script, missingEventCount == 0 ? "too-few-votes" : PASS);
+  }
 }

@@ -3,6 +3,8 @@ package io.crashpoint.model.outcome;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
 import java.util.HashSet;
 import java.util.Map;
@@ -30,12 +32,52 @@ final class AppliedHistory {
   /** For each term, the saved index when the next higher term first appeared. */
   private final NavigableMap<Long, Long> savedIndexesByTerm = new TreeMap<>();
 
+  /** The states that formatting wrote, by their last command index. Their commands are unknown. */
+  private final NavigableMap<Long, StateDigest> formattedStates =
+      new TreeMap<>(Map.of(0L, StateDigest.EMPTY));
+
+  /**
+   * The keys of {@link #configurations} that are the index of a snapshot, whose entry is unknown.
+   */
+  private final Set<Long> formattedSnapshotIndexes = new HashSet<>();
+
   private long highestTerm;
   private long savedIndex;
   private StateDigest lastState = StateDigest.EMPTY;
 
   AppliedHistory(Configuration initialConfiguration) {
     configurations.put(0L, initialConfiguration);
+  }
+
+  /**
+   * Adopts what a first incarnation recovered before any command was saved. The first claim at an
+   * index holds.
+   */
+  void recordFormatted(RecoveredState recovered) {
+    StateDigest state = recovered.state();
+    if (!commands.isEmpty() || !acknowledgedCommands.isEmpty() || !state.intact()) {
+      return;
+    }
+    formattedStates.putIfAbsent(state.lastCommandIndex(), state);
+    lastState = getState(Long.MAX_VALUE);
+    recovered.entries().forEach(entry -> proposedCommands.add(entry.commandHash()));
+    SnapshotMetadata snapshot = recovered.snapshot();
+    if (snapshot != null
+        && snapshot.index() > savedIndex
+        && !snapshot.configuration().equals(Configuration.EMPTY)) {
+      configurations.putIfAbsent(snapshot.index(), snapshot.configuration());
+      formattedSnapshotIndexes.add(snapshot.index());
+    }
+  }
+
+  /** Returns whether a formatted state includes the entry at {@code index}. */
+  boolean isFormatted(long index) {
+    return index > 0 && index <= formattedStates.lastKey();
+  }
+
+  /** Returns the configuration that the entry at {@code index} is known to hold, or null. */
+  @Nullable Configuration findConfigurationEntry(long index) {
+    return formattedSnapshotIndexes.contains(index) ? null : configurations.get(index);
   }
 
   /** Returns whether {@code event} applies one new command to the newest state. */
@@ -82,17 +124,20 @@ final class AppliedHistory {
   StateDigest getState(long index) {
     Map.Entry<Long, Event.Applied> entry = commands.floorEntry(index);
     return entry == null
-        ? StateDigest.EMPTY
+        ? Objects.requireNonNull(formattedStates.floorEntry(Math.max(0, index))).getValue()
         : new StateDigest(entry.getKey(), entry.getValue().stateDigest(), true);
   }
 
   boolean isSaved(StateDigest state) {
-    return state.equals(getState(state.lastCommandIndex()));
+    long index = state.lastCommandIndex();
+    return isFormatted(index) && !formattedStates.containsKey(index)
+        ? state.intact()
+        : state.equals(getState(index));
   }
 
   /** Returns the hash of the command saved at {@code index}: 0 for none, null if unknown. */
   @Nullable Long findCommandHash(long index) {
-    if (index > lastState.lastCommandIndex()) {
+    if (index > lastState.lastCommandIndex() || isFormatted(index)) {
       return acknowledgedCommands.get(index);
     }
     Event.Applied command = commands.get(index);
@@ -102,5 +147,10 @@ final class AppliedHistory {
   /** Returns the last configuration at or below {@code index}, with its index. */
   Map.Entry<Long, Configuration> getConfiguration(long index) {
     return Objects.requireNonNull(configurations.floorEntry(Math.max(0, index)));
+  }
+
+  /** Returns the configuration in force at {@code index} and all later ones, by index. */
+  NavigableMap<Long, Configuration> getConfigurationsSince(long index) {
+    return configurations.tailMap(getConfiguration(index).getKey(), true);
   }
 }

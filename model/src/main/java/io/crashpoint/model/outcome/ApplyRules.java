@@ -32,7 +32,9 @@ final class ApplyRules {
     long previousIndex = node.apply.index;
     node.apply.index = event.index();
     node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
-    if (event.equals(history.commands.get(event.index()))) {
+    if (event.equals(history.commands.get(event.index()))
+        || (history.isFormatted(event.index())
+            && history.isSaved(new StateDigest(event.index(), event.stateDigest(), true)))) {
       return;
     }
     Defect defect = findDefect(previousIndex, event);

@@ -17,21 +17,27 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.OptionalLong;
 
 /** Routes each event of a trace below {@link ClaimLevel#LOG} to the rules of its level. */
 public final class OutcomeModel {
+  /**
+   * {@code startIndex} is the index of the newest applied configuration when {@code node} started.
+   */
+  private record VoterChange(int node, long startIndex, long voters) {}
+
   private final Model model;
   private final ClaimLevel level;
   private final AppliedHistory history;
   private final ApplyRules applyRules;
   private final PromiseRules promiseRules;
 
-  /** The voters of acknowledged changes, which a node may apply only later. */
-  private final Set<Long> acknowledgedVoters = new TreeSet<>();
+  /** The acknowledged changes in the order of their replies; a node may apply them only later. */
+  private final List<VoterChange> acknowledgedChanges = new ArrayList<>();
 
   public OutcomeModel(Model model) {
     this.model = model;
@@ -74,6 +80,7 @@ public final class OutcomeModel {
       }
       node.apply.index = 0;
       node.apply.progressIndex = 0;
+      node.apply.acknowledgedChangeIndex = history.configurations.lastKey();
     } else if (event instanceof Event.Recovered recovered) {
       checkRecovered(node, recovered.state());
     } else if (event instanceof Event.Crashed) {
@@ -92,7 +99,9 @@ public final class OutcomeModel {
     } else if (event instanceof Event.VoterChangeAcknowledged change
         && level.includes(ClaimLevel.VOTERS)) {
       LifecycleRules.requireRecovered(model, node, "served");
-      acknowledgedVoters.add(change.configuration().voters());
+      acknowledgedChanges.add(
+          new VoterChange(
+              node.id, node.apply.acknowledgedChangeIndex, change.configuration().voters()));
     } else if (event instanceof Event.SteppedDown) {
       node.endLeadership();
     } else if (event instanceof Event.ConfigurationApplied applied
@@ -112,6 +121,9 @@ public final class OutcomeModel {
   }
 
   private void checkRecovered(NodeState node, RecoveredState state) {
+    if (node.disk.formatted && node.incarnation == 1) {
+      history.recordFormatted(state);
+    }
     RecoveryCheck check = checkRecovery(new RecoveryObligation(model, node), state);
     node.counters.recoveryCount += node.incarnation > 1 && !node.disk.replaced ? 1 : 0;
     node.startServing(state.term());
@@ -160,11 +172,20 @@ public final class OutcomeModel {
     if (!model.complete) {
       return List.of("claim level " + level + " needs every event of every node in one order");
     }
-    for (long voters : acknowledgedVoters) {
-      if (history.configurations.values().stream().noneMatch(saved -> saved.voters() == voters)) {
+    long[] acknowledgedIndexes = new long[NodeSet.MAX_NODE_COUNT];
+    for (VoterChange change : acknowledgedChanges) {
+      long minIndex = Math.max(change.startIndex(), acknowledgedIndexes[change.node()]);
+      OptionalLong index =
+          history.getConfigurationsSince(minIndex).entrySet().stream()
+              .filter(entry -> entry.getValue().voters() == change.voters())
+              .mapToLong(Map.Entry::getKey)
+              .findFirst();
+      if (index.isEmpty()) {
         return List.of(
-            "no node applied the acknowledged change to the voters " + NodeSet.formatNodes(voters));
+            "no node applied the acknowledged change to the voters %s at or after index %s"
+                .formatted(NodeSet.formatNodes(change.voters()), minIndex));
       }
+      acknowledgedIndexes[change.node()] = index.getAsLong();
     }
     return history.getSavedIndex() == 0 ? List.of("the trace shows no saved entry") : List.of();
   }

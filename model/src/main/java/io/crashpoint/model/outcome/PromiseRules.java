@@ -26,6 +26,9 @@ final class PromiseRules {
   /** For each term, the highest index that a message of that term acknowledged. */
   private final Map<Long, Long> acknowledgedIndexesByTerm = new HashMap<>();
 
+  /** For each term and candidate, the lowest index that the candidate had applied at a request. */
+  private final Map<Vote, Long> appliedIndexesByCampaign = new HashMap<>();
+
   /** The nodes since whose disk loss no further entry was acknowledged, so none can be saved. */
   private long nodesBoundByLostVotes;
 
@@ -47,8 +50,11 @@ final class PromiseRules {
     switch (message.kind()) {
       case VOTE_REQUEST -> {
         LifecycleRules.requireRecovered(model, node, "campaigned");
+        Vote ownVote = new Vote(message.term(), node.id);
+        appliedIndexesByCampaign.merge(
+            ownVote, Math.max(node.apply.index, node.apply.progressIndex), Math::min);
         if (model.profile.durableVoteRequests()) {
-          castVote(node, new Vote(message.term(), node.id));
+          castVote(node, ownVote);
         }
       }
       case VOTE_RESPONSE -> {
@@ -84,7 +90,7 @@ final class PromiseRules {
 
   private void castVote(NodeState node, Vote vote) {
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
-    if (earlier == null && vote.candidate() != node.id && mustAbstain(node)) {
+    if (earlier == null && vote.candidate() != node.id && mustAbstain(node, vote)) {
       earlier = node.disk.lostVotes.get(vote.term());
     }
     if (earlier != null && earlier != vote.candidate()) {
@@ -95,10 +101,13 @@ final class PromiseRules {
     node.promises.raiseVote(vote);
   }
 
-  /** In a voter set of two, votes after a lost disk are judged by their outcome. */
-  private boolean mustAbstain(NodeState node) {
+  /** In a candidate's voter set of two, votes after a lost disk are judged by their outcome. */
+  private boolean mustAbstain(NodeState node, Vote vote) {
     return NodeSet.contains(nodesBoundByLostVotes, node.id)
-        && history.configurations.values().stream()
+        && history
+            .getConfigurationsSince(appliedIndexesByCampaign.getOrDefault(vote, 0L))
+            .values()
+            .stream()
             .noneMatch(voters -> NodeSet.contains(Quorums.getPairedVoters(voters), node.id));
   }
 

@@ -123,7 +123,7 @@ final class ReadBackRules {
     long savedIndex = PromiseRules.getSavedPart(history, obligation.acknowledgement);
     for (LogEntry entry : suffix) {
       Long savedHash = history.findCommandHash(entry.index());
-      Configuration applied = history.configurations.get(entry.index());
+      Configuration applied = history.findConfigurationEntry(entry.index());
       boolean unsaved =
           (savedHash != null && savedHash != entry.commandHash())
               || (applied != null && !applied.equals(entry.configuration()));

@@ -83,6 +83,7 @@ public final class GapTracker {
     if (origin != Event.DiskOrigin.RETAINED) {
       node.gap.owedBeforeGap = null;
     }
+    node.gap.captures.clearCaptures();
     node.gap.claimedCommitIndex = 0;
     node.gap.horizon = null;
     node.gap.expiredHorizon = model.history.root;
@@ -173,7 +174,7 @@ public final class GapTracker {
     node.gap.hiddenGrantTerm = 0;
     node.gap.hiddenGrantCount = 0;
     HiddenVoteRules.recordStoredVote(node, new Vote(state.term(), state.votedFor()));
-    node.gap.captures.clearCaptures();
+    node.gap.captures.limitCaptures(state.state().lastCommandIndex());
     DiskOriginRules.checkRecovered(model, node, state);
     HiddenTruncationRules.checkRecovered(model, node, state);
     LostTailRules.recordRecovery(model, node, state, Objects.requireNonNull(node.log.tip));

@@ -72,6 +72,8 @@ public final class TraceCoverage {
     }
     if (history.saved.index == 0) {
       shortfalls.add("the trace shows no saved entry");
+    } else if (!history.hasSavedMembership()) {
+      shortfalls.add("no log or snapshot in the trace shows the voters at a saved entry");
     }
     if (!history.hasQuorum(participants)) {
       shortfalls.add("the trace shows no quorum of voters");

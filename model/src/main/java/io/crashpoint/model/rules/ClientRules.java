@@ -23,6 +23,15 @@ public final class ClientRules {
 
   private ClientRules() {}
 
+  /** A new incarnation answers no request from before the configurations that are saved by now. */
+  static void recordStart(Model model, NodeState node) {
+    Membership saved = (model.complete ? model.history.saved : node.log.commit).membership;
+    if (saved != null) {
+      node.apply.acknowledgedChangeIndex =
+          Math.max(node.apply.acknowledgedChangeIndex, saved.entry().index);
+    }
+  }
+
   public static void recordCall(Model model, NodeState node, Event.ClientCalled call) {
     if (call.commandHash() == 0) {
       node.apply.readBounds.put(

@@ -159,6 +159,17 @@ public final class ElectionRules {
     }
   }
 
+  /**
+   * In an incomplete trace, a candidate that has received no message of a leader of {@code
+   * termNumber} can append an entry of that term only as its creator.
+   */
+  static void checkImpliedElection(Model model, NodeState node, long termNumber) {
+    if (node.vote.receivedTerm < termNumber
+        && new Vote(termNumber, node.id).equals(node.vote.durable)) {
+      checkElection(model, node, termNumber);
+    }
+  }
+
   public static void checkLeaderMessage(Model model, NodeState node, Message message) {
     if (node.leadership != null && node.leadership.number == message.term()) {
       return;
@@ -172,6 +183,11 @@ public final class ElectionRules {
           "replicated in term " + term.number + ", which has no leader");
     }
     recordLeader(model, node, term);
+    boolean electionMayBeHidden =
+        node.gap.seen || term.number <= node.gap.expiredHorizon.term.number;
+    if (!model.complete && !electionMayBeHidden && node.sequence <= term.leaderSequence) {
+      checkElection(model, node, term.number);
+    }
   }
 
   public static void recordLeader(Model model, NodeState node, Term term) {

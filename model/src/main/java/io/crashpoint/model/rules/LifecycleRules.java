@@ -14,6 +14,7 @@ import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
@@ -32,7 +33,10 @@ public final class LifecycleRules {
     node.phase = NodeState.Phase.RECOVERING;
     node.leadership = null;
     node.apply.readBounds.clear();
-    node.apply.acknowledgedChangeIndex = 0;
+    if (model.profile.claimLevel() == ClaimLevel.LOG) {
+      node.apply.captures.clear();
+    }
+    ClientRules.recordStart(model, node);
     node.vote.commandMayBeForwarded = false;
     node.vote.receivedTerm = 0;
     node.vote.observedReceivedTerm = 0;
@@ -149,7 +153,6 @@ public final class LifecycleRules {
     node.vote.grants = 0;
     node.log.resetToRecovered(snapshot, tip);
     node.configuration = state.configuration();
-    node.apply.captures.clear();
     node.apply.indexKnown = true;
     node.apply.index = state.state().lastCommandIndex();
     node.apply.configurationIndex = node.apply.index;

@@ -44,7 +44,9 @@ public final class LogRules {
                   : ", but its log ends at " + node.log.tip));
       return;
     }
-    if (model.complete && model.history.findDefined(content.index(), content.term()) == null) {
+    if (!model.complete) {
+      ElectionRules.checkImpliedElection(model, node, content.term());
+    } else if (model.history.findDefined(content.index(), content.term()) == null) {
       ElectionRules.checkEntryCreation(model, node, content);
     }
     Entry entry = model.history.defineEntry(content, parent);

@@ -206,6 +206,8 @@ public final class SnapshotRules {
               ? compareCaptures(model, node, entry)
               : Comparison.createCorrect("snapshot at " + entry),
           voters);
+    } else if (entry.membership == null) {
+      model.history.recordSnapshot(entry, snapshot.configuration());
     }
     return entry;
   }

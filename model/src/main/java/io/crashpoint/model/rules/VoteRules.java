@@ -10,10 +10,8 @@ import io.crashpoint.model.state.Quorums;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.model.state.Vote;
 import io.crashpoint.model.state.VoteState;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * to date as what the node owes.
  */
 public final class VoteRules {
+  private static final long ALL_NODES = -1;
+
   private VoteRules() {}
 
   public static void checkDurable(Model model, NodeState node, Vote vote) {
@@ -113,7 +113,8 @@ public final class VoteRules {
     if (model.isLeaderAppointed() || (request != null && request.message().term() != vote.term())) {
       request = null;
     }
-    boolean mustAbstain = mustAbstain(model, node, request == null ? null : request.message());
+    boolean mustAbstain =
+        mustAbstain(model, node, vote, request == null ? null : request.message());
     if (mustAbstain && !node.vote.candidatesByTerm.containsKey(vote.term())) {
       checkLostVote(model, node, vote);
     }
@@ -132,8 +133,9 @@ public final class VoteRules {
   /** A node that lost its disk may campaign. Its own vote matters only if a majority needs it. */
   static void checkOwnVote(Model model, NodeState node, long term) {
     Message request = createOwnRequest(node, term);
-    if (mustAbstain(model, node, request)) {
-      checkLostVote(model, node, new Vote(term, node.id));
+    Vote vote = new Vote(term, node.id);
+    if (mustAbstain(model, node, vote, request)) {
+      checkLostVote(model, node, vote);
       if (request != null) {
         checkLostDisk(model, node, node.id, request);
       }
@@ -151,6 +153,9 @@ public final class VoteRules {
   public static void checkCampaign(Model model, NodeState node, Message message) {
     if (model.profile.durableVoteRequests()) {
       castVote(model, node, new Vote(message.term(), node.id), "requested");
+    }
+    if (model.complete) {
+      recordPairedVoters(model, node, message);
     }
     if (model.isLeaderAppointed()) {
       // A coordinator's own log plays no part; the election of the leader is checked instead.
@@ -247,22 +252,53 @@ public final class VoteRules {
    * A voter set of two has no quorum without the node that lost its disk, and its other voter holds
    * every promise. A vote for a candidate with such voters is judged by its outcome.
    */
-  private static boolean mustAbstain(Model model, NodeState node, @Nullable Message request) {
+  private static boolean mustAbstain(
+      Model model, NodeState node, Vote vote, @Nullable Message request) {
     if (!NodeSet.contains(model.history.pairedNodes, node.id)) {
       return true;
     }
-    Entry tip =
-        request == null ? null : model.history.findDefined(request.index(), request.logTerm());
+    Entry tip = findRequestTip(model, request);
+    long pairedVoters =
+        tip == null && model.complete
+            ? model
+                .history
+                .getTerm(vote.term())
+                .pairedVotersByCandidate
+                .getOrDefault(vote.candidate(), ALL_NODES)
+            : getPairedVoters(model, tip);
+    return !NodeSet.contains(pairedVoters, node.id);
+  }
+
+  /** Records the candidate's voter sets of two, for a grant whose request describes no log. */
+  private static void recordPairedVoters(Model model, NodeState candidate, Message request) {
+    Entry tip = findRequestTip(model, request);
+    long pairedVoters = getPairedVoters(model, tip == null ? candidate.log.tip : tip);
+    Term term = model.history.getTerm(request.term());
+    term.pairedVotersByCandidate.merge(
+        candidate.id, pairedVoters, (first, second) -> first | second);
+  }
+
+  /** Returns the last entry of the log that {@code request} describes, or null if unknown. */
+  private static @Nullable Entry findRequestTip(Model model, @Nullable Message request) {
+    return request == null || model.isLeaderAppointed()
+        ? null
+        : model.history.findDefined(request.index(), request.logTerm());
+  }
+
+  /**
+   * Returns the nodes that a candidate whose log ends at {@code tip} may have in a voter set of
+   * two.
+   */
+  private static long getPairedVoters(Model model, @Nullable Entry tip) {
     Membership newest = tip == null ? null : tip.membership;
     if (newest == null) {
-      return false;
+      return ALL_NODES;
     }
-    List<Configuration> candidates =
-        newest.listConfigurationsSince(
-            Math.max(0, newest.entry().index - (model.isEffectiveOnAppend() ? 0 : 1)));
-    return !candidates.isEmpty()
-        && candidates.stream()
-            .noneMatch(voters -> NodeSet.contains(Quorums.getPairedVoters(voters), node.id));
+    long fromIndex = Math.max(0, newest.entry().index - (model.isEffectiveOnAppend() ? 0 : 1));
+    return newest.listConfigurationsSince(fromIndex).stream()
+        .mapToLong(Quorums::getPairedVoters)
+        .reduce((first, second) -> first | second)
+        .orElse(ALL_NODES);
   }
 
   /** A replaced disk does not release a node from the saved entries that it acknowledged. */

@@ -31,7 +31,10 @@ public final class ApplyState {
   /** Whether {@link #restoredState} still has to be compared with the node's snapshots. */
   public boolean restoreUnchecked;
 
-  /** The index of the newest configuration whose change this incarnation acknowledged. */
+  /**
+   * The index of the newest configuration that the node acknowledged, or that was saved before its
+   * start.
+   */
   public long acknowledgedChangeIndex;
 
   /** The states that were captured for snapshots. */

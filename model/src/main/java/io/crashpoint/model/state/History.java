@@ -261,6 +261,17 @@ public final class History {
     return members;
   }
 
+  /**
+   * Returns whether the configuration at {@link #saved}, or at another saved entry above index 0,
+   * is known.
+   */
+  public boolean hasSavedMembership() {
+    return saved.membership != null
+        || savedTerms.values().stream()
+            .flatMap(term -> term.entries.listEntriesFrom(1).stream())
+            .anyMatch(entry -> entry.isSaved() && entry.membership != null);
+  }
+
   /** Returns whether {@code nodes} are a majority in a known configuration of the saved history. */
   public boolean hasQuorum(long nodes) {
     for (Membership current = saved.membership; current != null; current = current.previous()) {
@@ -279,6 +290,9 @@ public final class History {
   /** Propagates facts that arrived before those that they depend on. */
   public void propagateFacts() {
     for (Term term : terms.values()) {
+      term.entries.listEntriesFrom(1).forEach(this::propagateSnapshotToAncestors);
+    }
+    for (Term term : terms.values()) {
       for (Entry entry : term.entries.listEntriesFrom(1)) {
         entry.deriveFrom(entry.findAncestor(entry.index - 1));
       }
@@ -289,5 +303,24 @@ public final class History {
         }
       }
     }
+  }
+
+  /** A snapshot's configuration also holds before each known entry that does not change it. */
+  private void propagateSnapshotToAncestors(Entry entry) {
+    Membership claimed = entry.snapshotMembership;
+    if (claimed == null) {
+      return;
+    }
+    Entry first = entry;
+    while (first.content != null && first.content.configuration() == null) {
+      Entry parent = first.findAncestor(first.index - 1);
+      if (parent == null) {
+        break;
+      } else if (parent.membership != null || parent.snapshotMembership != null) {
+        return;
+      }
+      first = parent;
+    }
+    recordSnapshot(first, claimed.configuration());
   }
 }

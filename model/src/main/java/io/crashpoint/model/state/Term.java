@@ -44,6 +44,9 @@ public final class Term {
    */
   public final Map<Integer, Integer> candidatesByVoter = new HashMap<>();
 
+  /** In a complete trace: the nodes that each candidate may have had in a voter set of two. */
+  public final Map<Integer, Long> pairedVotersByCandidate = new HashMap<>();
+
   /** In an incomplete trace: the nodes of which no event before the election is missing. */
   public long gapFreeNodes;
 

@@ -59,6 +59,8 @@ final class EventDispatcher {
       node.endIncarnation();
     } else if (event instanceof Event.Failed failure) {
       LifecycleRules.checkFailure(model, node, failure);
+    } else if (event instanceof Event.SnapshotCaptured captured) {
+      node.apply.captures.add(captured.state());
     } else if (node.phase == NodeState.Phase.SERVING) {
       // The steps of a recovery are judged together, by the state that it returns.
       dispatchStateChange(model, node, event);
@@ -84,8 +86,6 @@ final class EventDispatcher {
     } else if (event instanceof Event.ConfigurationChanged changed) {
       node.configuration = changed.configuration();
 
-    } else if (event instanceof Event.SnapshotCaptured captured) {
-      node.apply.captures.add(captured.state());
     } else if (event instanceof Event.SnapshotRestored restored) {
       StateMachineRules.checkRestored(model, node, restored.state());
     } else if (event instanceof Event.SnapshotSaved saved) {

@@ -10,6 +10,7 @@ import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,14 +23,15 @@ import org.jspecify.annotations.Nullable;
  * step.
  */
 public final class OrderedValidator implements EventSink {
-  private record Position(int node, int incarnation, long sequence) {}
-
   private final TraceManifest manifest;
   private final TraceValidator validator;
   private final Set<Long> sentMessageIds = new HashSet<>();
 
-  /** The recoveries whose result an unrecorded end of an earlier incarnation may explain. */
-  private final Set<Position> recoveriesAfterImpliedCrash = new HashSet<>();
+  /**
+   * The first violation, if it is at a recovery and an unrecorded end of an earlier incarnation may
+   * explain it.
+   */
+  private @Nullable Violation violationAfterImpliedCrash;
 
   private long nodesWithImpliedCrash;
   private long nodesWithMissingSend;
@@ -58,10 +60,14 @@ public final class OrderedValidator implements EventSink {
     } else if (event instanceof Event.MessageReceived received
         && !sentMessageIds.contains(received.messageId())) {
       nodesWithMissingSend |= NodeSet.createSingleton(received.sender());
-    } else if (event instanceof Event.Recovered && NodeSet.contains(nodesWithImpliedCrash, node)) {
-      recoveriesAfterImpliedCrash.add(new Position(node, incarnation, sequence));
     }
+    boolean validBeforeEvent = !positionSkipped && validator.getFirstViolation() == null;
     validator.accept(node, incarnation, sequence, event);
+    if (validBeforeEvent
+        && event instanceof Event.Recovered
+        && NodeSet.contains(nodesWithImpliedCrash, node)) {
+      violationAfterImpliedCrash = validator.getFirstViolation();
+    }
   }
 
   /** Records that steps are missing before the next event. */
@@ -78,7 +84,8 @@ public final class OrderedValidator implements EventSink {
     if (!mayLackEvents() && (validator.isComplete() || ordered.verdict() == Verdict.VIOLATION)) {
       return ordered;
     }
-    ValidationResult unordered = UnorderedValidator.validateTrace(manifest, source);
+    ValidationResult unordered =
+        validateUnordered(source, hasUncountedTail() ? null : violationAfterImpliedCrash);
     List<Violation> proven =
         ordered.violations().stream()
             .filter(
@@ -92,13 +99,42 @@ public final class OrderedValidator implements EventSink {
             Verdict.VIOLATION, proven, unordered.coverage(), unordered.undecidedReasons());
   }
 
+  /** Finishes a trace whose order ended at a record without a step, or with a repeated one. */
+  public ValidationResult finishWithoutOrder(UnorderedValidator.TraceSource source)
+      throws IOException {
+    skipSteps();
+    return validateUnordered(
+        source, violationBeforeGap == null ? violationAfterImpliedCrash : violationBeforeGap);
+  }
+
+  /**
+   * {@code unconfirmed} is a violation that holds only if the steps are exact; it prevents a pass.
+   */
+  private ValidationResult validateUnordered(
+      UnorderedValidator.TraceSource source, @Nullable Violation unconfirmed) throws IOException {
+    ValidationResult result = UnorderedValidator.validateTrace(manifest, source);
+    if (unconfirmed == null || result.verdict() == Verdict.VIOLATION) {
+      return result;
+    }
+    List<String> reasons = new ArrayList<>(result.undecidedReasons());
+    reasons.add(
+        "%s at incarnation %s, sequence %s: %s, unless the steps omit or misorder events"
+            .formatted(
+                unconfirmed.rule().getId(),
+                unconfirmed.incarnation(),
+                unconfirmed.sequence(),
+                unconfirmed.message()));
+    return new ValidationResult(
+        Verdict.INCONCLUSIVE, List.of(), result.coverage(), List.copyOf(reasons));
+  }
+
   /** Returns whether steps are missing, or seem to count only the recorded events. */
   public boolean mayLackEvents() {
-    Violation first = validator.getFirstViolation();
-    return positionSkipped
-        || (nodesWithImpliedCrash & nodesWithMissingSend) != 0
-        || (first != null
-            && recoveriesAfterImpliedCrash.contains(
-                new Position(first.node(), first.incarnation(), first.sequence())));
+    return positionSkipped || hasUncountedTail() || violationAfterImpliedCrash != null;
+  }
+
+  /** Returns whether a peer received a message from the unrecorded end of an incarnation. */
+  private boolean hasUncountedTail() {
+    return (nodesWithImpliedCrash & nodesWithMissingSend) != 0;
   }
 }
