@@ -133,6 +133,12 @@ class TraceStartTest {
   }
 
   @Test
+  void hidesNoVoteOfALaterTermInAnExpiredGap() {
+    assertUnordered(createRotatedRecording().saveSnapshot(C).electLeader(B, 2, C), PASS);
+    assertUnordered(createRotatedRecording().saveSnapshot(C).electLeader(B, 2), "too-few-votes");
+  }
+
+  @Test
   void checksCommitsBeforeTheFirstSnapshot() {
     assertUnordered(
         createRotatedRecording()

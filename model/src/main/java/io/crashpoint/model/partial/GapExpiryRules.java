@@ -60,6 +60,8 @@ final class GapExpiryRules {
     if (node.gap.seen) {
       node.gap.seen = false;
       node.gap.expiredHorizon = horizon;
+      // A campaign in the gap lacked the committed entry, so it cannot win a later term.
+      node.gap.hiddenGrantTerm = Math.min(node.gap.hiddenGrantTerm, horizon.term.number);
       node.gap.captures.limitCaptures(horizon.index);
       node.vote.receivedTerm = Math.max(horizon.term.number, node.vote.observedReceivedTerm);
       node.log.highestIndex =
