@@ -130,7 +130,7 @@ final class AppliedHistory {
 
   boolean isSaved(StateDigest state) {
     long index = state.lastCommandIndex();
-    return isFormatted(index) && !formattedStates.containsKey(index)
+    return (isFormatted(index) && !formattedStates.containsKey(index))
         ? state.intact()
         : state.equals(getState(index));
   }
