@@ -101,6 +101,23 @@ class ClusterTest {
   }
 
   @Test
+  void installDeletesOlderSnapshots() {
+    for (int count = 1; count <= 3; count++) {
+      cluster.stopNode(followerId);
+      cluster.writeText("x".repeat(14));
+      cluster.runFor(2000);
+      cluster.awaitResult(cluster.getNode(leaderId).takeSnapshot());
+      TestCluster.Member follower = cluster.startNode(followerId);
+      cluster.runUntil(() -> follower.installCount == 1);
+      cluster.runFor(50);
+
+      assertThat(cluster.getDirectory(followerId).resolve("snapshot").toFile().list())
+          .as("snapshot files after %d installs", count)
+          .hasSize(1);
+    }
+  }
+
+  @Test
   void removedLeaderHandsOver() {
     cluster.awaitResult(cluster.getNode(leaderId).changeVoters(NodeSet.of(followerId)));
     cluster.writeText("d");
@@ -118,6 +135,36 @@ class ClusterTest {
     assertThat(cluster.awaitFailure(change)).isEqualTo(RaftException.Reason.ABANDONED);
     assertThat(cluster.awaitResult(leader.getStatus()).configuration())
         .isEqualTo(Configuration.ofVoters(NodeSet.of(0, 1, 2)));
+  }
+
+  @Test
+  void newVoterIsNotPromotedBeforeItHasCaughtUp() {
+    RaftNode leader = cluster.getNode(leaderId);
+    Configuration original = cluster.awaitResult(leader.addLearner(3));
+    cluster.waitUntilConfirmed(3);
+    cluster.runFor(50);
+    cluster.setIsolated(3, true);
+    cluster.setIsolated(otherFollowerId, true);
+    cluster.writeText("d");
+
+    CompletableFuture<Configuration> change = leader.changeVoters(NodeSet.of(0, 1, 2, 3));
+    cluster.runFor(20);
+
+    assertThat(cluster.awaitResult(leader.getStatus()).configuration()).isEqualTo(original);
+    cluster.writeText("e");
+    assertThat(cluster.awaitFailure(change)).isEqualTo(RaftException.Reason.ABANDONED);
+  }
+
+  @Test
+  void voterRemovalKeepsLearners() {
+    RaftNode leader = cluster.getNode(leaderId);
+    NodeSet voters = NodeSet.of(leaderId, followerId);
+    cluster.awaitResult(leader.addLearner(3));
+
+    assertThat(cluster.awaitResult(leader.changeVoters(voters)))
+        .isEqualTo(new Configuration(voters, NodeSet.EMPTY, NodeSet.of(3)));
+    cluster.writeText("d");
+    cluster.awaitText(3, "abcd");
   }
 
   @Test
@@ -145,6 +192,15 @@ class ClusterTest {
     cluster.awaitResult(leader.transferLeadership(followerId));
 
     assertThat(cluster.awaitLeader()).isEqualTo(followerId);
+  }
+
+  @Test
+  void idleLeaderAcceptsLargestCommand() {
+    CompletableFuture<byte[]> result =
+        cluster.getNode(leaderId).proposeCommand(new byte[LogEntry.MAX_COMMAND_BYTES]);
+    cluster.runUntil(result::isDone);
+
+    assertThat(result).isCompleted();
   }
 
   @Test
