@@ -1,6 +1,7 @@
 package io.crashpoint.targets.jgroups;
 
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;
@@ -30,6 +31,7 @@ import org.jgroups.util.Util;
 
 /** One incarnation of a member: a channel whose timeouts follow the run's election timeout. */
 final class JGroupsNode implements TargetNode {
+  private final NodeObserver observer;
   private final SimulatedTransport transport;
   private final ObservedRaft raft;
   private final REDIRECT redirect = new REDIRECT();
@@ -46,9 +48,11 @@ final class JGroupsNode implements TargetNode {
   private final Executor operator = Executors.newSingleThreadExecutor();
 
   private final Executor snapshotExecutor = Executors.newSingleThreadExecutor();
+  private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
   private CompletableFuture<?> memberChange = CompletableFuture.completedFuture(null);
 
   JGroupsNode(NodeEnvironment environment) {
+    observer = environment.getObserver();
     raft = new ObservedRaft(environment);
     transport = new SimulatedTransport(environment, raft);
     addsAfterJoin =
@@ -120,7 +124,7 @@ final class JGroupsNode implements TargetNode {
   @Override
   public void proposeCommand(byte[] command, OperationCallback callback) {
     callback.reportOutcome(
-        callLeader(entryPoint, () -> entryPoint.setAsync(command, 0, command.length))
+        callLeader("setAsync", entryPoint, () -> entryPoint.setAsync(command, 0, command.length))
             .thenApply(index -> ByteBuffer.wrap(index).getLong()));
   }
 
@@ -129,7 +133,8 @@ final class JGroupsNode implements TargetNode {
   public void requestRead(OperationCallback callback) {
     byte[] command = Util.stringToBytes(ObservedRaft.READ_COMMAND);
     callback.reportOutcome(
-        callLeader(raft, () -> raft.getAsync(command, 0, command.length)).thenApply(reply -> 0L));
+        callLeader("getAsync", raft, () -> raft.getAsync(command, 0, command.length))
+            .thenApply(reply -> 0L));
   }
 
   /** The library queues changes, so the next is requested only when the last has ended. */
@@ -149,7 +154,10 @@ final class JGroupsNode implements TargetNode {
         return;
       }
       memberChange =
-          callLeader(raft, () -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
+          callLeader(
+              missing != 0 ? "addServer" : "removeServer",
+              raft,
+              () -> missing != 0 ? raft.addServer(name) : raft.removeServer(name));
     }
   }
 
@@ -167,15 +175,24 @@ final class JGroupsNode implements TargetNode {
 
   @Override
   public CompletionStage<?> stopNode() {
+    stopRequest.complete(true);
     return CompletableFuture.runAsync(channel::close, operator);
   }
 
-  /** Makes {@code call} only if {@code receiver} can reach a leader. */
+  /**
+   * Makes {@code call} only if {@code receiver} can reach a leader. The library need not complete a
+   * request that it redirects, or one that is pending at a stop.
+   */
   private CompletableFuture<byte[]> callLeader(
-      Settable receiver, Callable<CompletableFuture<byte[]>> call) {
-    return (receiver instanceof REDIRECT ? raft.leader() != null : raft.isLeader())
-        ? callLibrary(call)
-        : CompletableFuture.failedFuture(new IllegalStateException("no leader is reachable"));
+      String name, Settable receiver, Callable<CompletableFuture<byte[]>> call) {
+    CompletableFuture<byte[]> outcome =
+        (receiver instanceof REDIRECT ? raft.leader() != null : raft.isLeader())
+            ? callLibrary(call)
+            : CompletableFuture.failedFuture(new IllegalStateException("no leader is reachable"));
+    if (!(receiver instanceof REDIRECT)) {
+      observer.reportRequest(name, CompletableFuture.anyOf(outcome, stopRequest));
+    }
+    return outcome;
   }
 
   /** The library refuses a request by an exception. */

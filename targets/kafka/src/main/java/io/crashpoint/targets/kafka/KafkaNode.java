@@ -21,9 +21,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -52,6 +54,7 @@ final class KafkaNode implements TargetNode {
   private final SimulatedNetwork network;
   private final KafkaRaftClient<byte[]> client;
   private final StateMachineListener listener;
+  private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
 
   /** Null until recovery has finished. */
   private @Nullable Internals internals;
@@ -247,8 +250,8 @@ final class KafkaNode implements TargetNode {
     long missing = targetVoters & ~currentVoters;
     int node = Long.numberOfTrailingZeros(missing != 0 ? missing : currentVoters & ~targetVoters);
     int timeoutMillis = Math.toIntExact(environment.getSettings().electionTimeoutMillis());
-    network.submitRequest(
-        client,
+    submitRequest(
+        missing != 0 ? "AddRaftVoter" : "RemoveRaftVoter",
         missing != 0
             ? RaftUtil.addVoterRequest(
                 Replicas.CLUSTER_ID,
@@ -257,6 +260,14 @@ final class KafkaNode implements TargetNode {
                 Replicas.getEndpoints(node),
                 true)
             : RaftUtil.removeVoterRequest(Replicas.CLUSTER_ID, Replicas.getKey(node)));
+  }
+
+  /**
+   * A stop excuses the response to {@code request}, because a real client's connection then fails.
+   */
+  private void submitRequest(String name, ApiMessage request) {
+    CompletableFuture<?> response = network.submitRequest(client, request).toCompletableFuture();
+    environment.getObserver().reportRequest(name, CompletableFuture.anyOf(response, stopRequest));
   }
 
   @Override
@@ -275,6 +286,7 @@ final class KafkaNode implements TargetNode {
   /** Shuts the client down and closes it and the log, as {@code KafkaRaftManager} does. */
   @Override
   public CompletionStage<?> stopNode() {
+    stopRequest.complete(true);
     int timeoutMillis = Math.toIntExact(2 * environment.getSettings().electionTimeoutMillis());
     CompletionStage<Void> shutdown = client.shutdown(timeoutMillis);
     // The driver only logs a shutdown that times out.

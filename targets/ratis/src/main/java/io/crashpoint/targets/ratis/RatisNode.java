@@ -37,7 +37,7 @@ import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
 
 /** One Ratis server with one group. */
-@SuppressWarnings("FutureReturnValueIgnored") // Only writes and reads report their outcome.
+@SuppressWarnings("FutureReturnValueIgnored") // callServer reports each outcome.
 final class RatisNode implements TargetNode {
   private static final long REQUEST_TIMEOUT_MILLIS = 3000;
 
@@ -48,6 +48,7 @@ final class RatisNode implements TargetNode {
   private final GrpcEndpoint grpcEndpoint;
   private final RaftServer server;
   private final Executor requestExecutor = Executors.newSingleThreadExecutor();
+  private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
   private long callCount;
 
   RatisNode(NodeEnvironment environment) throws IOException {
@@ -185,6 +186,7 @@ final class RatisNode implements TargetNode {
   private CompletableFuture<RaftClientReply> setConfiguration(
       SetConfigurationRequest.Arguments.Builder arguments) {
     return callServer(
+        "setConfigurationAsync",
         () ->
             server.setConfigurationAsync(
                 new SetConfigurationRequest(
@@ -194,6 +196,7 @@ final class RatisNode implements TargetNode {
   @Override
   public void requestSnapshot() {
     callServer(
+        "snapshotManagementAsync",
         () ->
             server.snapshotManagementAsync(
                 SnapshotManagementRequest.newCreate(
@@ -207,6 +210,7 @@ final class RatisNode implements TargetNode {
       return;
     }
     callServer(
+        "transferLeadershipAsync",
         () ->
             server.transferLeadershipAsync(
                 new TransferLeadershipRequest(
@@ -240,6 +244,7 @@ final class RatisNode implements TargetNode {
   /** Closes the server on a thread of its own, so that messages still arrive meanwhile. */
   @Override
   public CompletionStage<?> stopNode() {
+    stopRequest.complete(true);
     stateMachine.closeExpected = true;
     return CompletableFuture.runAsync(
         () -> JavaUtils.runAsUnchecked(server::close), task -> new Thread(task, "stop").start());
@@ -256,7 +261,9 @@ final class RatisNode implements TargetNode {
             .setType(type)
             .setMessage(message)
             .build();
-    callServer(() -> server.submitClientRequestAsync(request))
+    callServer(
+            "submitClientRequestAsync(" + type.getTypeCase() + ")",
+            () -> server.submitClientRequestAsync(request))
         .whenComplete(
             (reply, failure) -> {
               if (failure == null && reply.isSuccess()) {
@@ -269,11 +276,15 @@ final class RatisNode implements TargetNode {
 
   /**
    * A {@code call} may block, and must not delay the delivery of messages. Calls keep their order.
+   * A stop excuses its reply, because a real client's connection then fails.
    */
   private CompletableFuture<RaftClientReply> callServer(
-      CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> call) {
-    return CompletableFuture.supplyAsync(
-            () -> JavaUtils.callAsUnchecked(call, CompletionException::new), requestExecutor)
-        .thenCompose(reply -> reply);
+      String name, CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> call) {
+    CompletableFuture<RaftClientReply> outcome =
+        CompletableFuture.supplyAsync(
+                () -> JavaUtils.callAsUnchecked(call, CompletionException::new), requestExecutor)
+            .thenCompose(reply -> reply);
+    environment.getObserver().reportRequest(name, CompletableFuture.anyOf(outcome, stopRequest));
+    return outcome;
   }
 }
