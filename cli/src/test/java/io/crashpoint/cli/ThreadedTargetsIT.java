@@ -87,6 +87,22 @@ class ThreadedTargetsIT {
   }
 
   @Test
+  void electsNamedNodeOfJGroupsRaft() {
+    LoadedTarget target = loadBuild("jgroups-raft").target();
+    List<String> messages = new ArrayList<>();
+    for (int seed = 1; seed <= 8; seed++) {
+      Scenario scenario =
+          createJGroupsScenario("{scenario_seed: " + seed + ", steps: [{elect: A}]}");
+      messages.add(Simulation.runScenario(target, scenario, RunListener.NONE).message());
+    }
+
+    ExpectedFailure.expectFailure(
+        "deciding-case-depends-on-seed-for-jgroups-raft",
+        "(elect: A) did not complete",
+        () -> assertThat(messages).containsOnly(""));
+  }
+
+  @Test
   void attributesAZeroedVoteToItsWriteInsideTheWindowOfAnotherBug() {
     Scenario scenario =
         createJGroupsScenario(

@@ -102,6 +102,7 @@ class RealJvmComparisonTest {
         "yieldInFiniteLoop",
         "closeChannelOfStream",
         "deserializeMethodReference",
+        "serializeHashMap",
         "findEqualListOfEnums",
         "testForWeakMap"
       })

@@ -2,10 +2,7 @@ package io.crashpoint.targets.ratis.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.target.NodeEnvironment;
-import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -92,9 +89,7 @@ class SimulatedServerCallTest {
         ServerServiceDefinition.builder("service")
             .addMethod(method, ServerCalls.asyncBidiStreamingCall(this::createRequestObserver))
             .build();
-    GrpcEndpoint endpoint =
-        GrpcEndpoint.createInstance(
-            createStub(NodeEnvironment.class), createStub(GrpcEndpoint.CallObserver.class));
+    GrpcEndpoint endpoint = StubEndpoints.createEndpoint();
     return new ServerConnection(endpoint, 0, new SimulatedServer(endpoint, List.of(service)));
   }
 
@@ -119,14 +114,5 @@ class SimulatedServerCallTest {
         replies.onCompleted();
       }
     };
-  }
-
-  private static <T> T createStub(Class<T> type) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (proxy, method, arguments) ->
-                method.getReturnType() == Random.class ? new Random(0) : null));
   }
 }

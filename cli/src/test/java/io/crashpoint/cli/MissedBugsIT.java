@@ -1,0 +1,149 @@
+package io.crashpoint.cli;
+
+import static io.crashpoint.cli.ExpectedFailure.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.disk.ResourceUsage;
+import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.liveness.ResourceHistory;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.LogRetention;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Library bugs for which the checker needs a rule, or the default campaign a fault. */
+class MissedBugsIT {
+  /**
+   * {@code script} is the content of a YAML flow mapping, and triggers the bug of {@code patch}.
+   */
+  record Case(String bugName, String patch, String script) {}
+
+  static Stream<Case> listCases() {
+    return Stream.of(
+        new Case(
+            "dropped-learner-passes",
+            "reported-5/voter-removal-drops-learners",
+            "steps: [{elect: A}, {change_learners: D}, {change_voters: [A, B]}, {write: 3}]"),
+        new Case(
+            "refused-large-command-passes",
+            "reported-5/pending-byte-count-leaks",
+            "steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB}}]"),
+        new Case(
+            "snapshots-leaked-by-installs-pass",
+            "reported-5/install-never-deletes-older-snapshots",
+            """
+            snapshot: {interval: 0},
+            steps: [{elect: A}, start_cycle, {isolate: B}, {write: 9}, {snapshot: [A, C]}, {heal: B},
+              {catch_up: B}, {repeat_cycle: {count: 128, compact: false}}]
+            """),
+        new Case(
+            "early-promotion-excuses-stall",
+            "reported-5/voter-promoted-before-catch-up",
+            """
+            steps: [{elect: A}, {write: 3}, {isolate: C}, {isolate: D},
+              {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}, {settle_majority: [C, D]}]
+            """),
+        new Case(
+            "planted-bugs-survive",
+            "kinds/snapshot-request-acknowledged-early",
+            """
+            steps: [{elect: A}, {write: 3}, {catch_up: B}, {wait: 1s}, {crash: {nodes: B, at_call: 1}},
+              {snapshot: {nodes: B, wait: false}}, {wait: 1s}]
+            """));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void reportsTriggeredMutant(Case testCase) {
+    assertThat(runScript(testCase.script()).verdict()).isEqualTo(Verdict.PASS);
+    Path mutant = Launcher.buildMutant(listCases().map(Case::patch).toArray(String[]::new));
+
+    Verdict verdict = runScript(testCase.script(), mutant).verdict();
+
+    expectFailure(
+        testCase.bugName(), "VIOLATION", () -> assertThat(verdict).isEqualTo(Verdict.VIOLATION));
+  }
+
+  @Test
+  void reportsLeakOfOneFileInTwoRepetitions() {
+    ResourceHistory history = new ResourceHistory(100);
+    for (int index = 0; index < Step.RepeatCycle.LEAK_REPETITION_COUNT; index++) {
+      history.addSample(new ResourceUsage(index / 2, 0, 0), index, index);
+    }
+
+    FailureCause growth = history.findGrowth(new LogRetention(0, 100, false), true, 0);
+
+    expectFailure("small-leaks-pass", "not to be null", () -> assertThat(growth).isNotNull());
+  }
+
+  @Test
+  void defaultCampaignShortensReadsOfSofaJraft() {
+    assertThat(generateScenarios("sofajraft"))
+        .extracting(scenario -> scenario.settings().getValue(Setting.SHORT_READS))
+        .contains(true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"microraft", "ratis"})
+  void defaultCampaignChecksProgressUnderLoad(String target) {
+    long stepCount =
+        generateScenarios(target).stream()
+            .flatMap(scenario -> scenario.steps().stream())
+            .filter(Step.SettleUnderLoad.class::isInstance)
+            .count();
+
+    expectFailure(
+        "load-check-withdrawn-from-targets",
+        "greater than",
+        () -> assertThat(stepCount).isPositive());
+  }
+
+  @Test
+  void defaultCampaignChecksKafkaUnderLoad() {
+    assertThat(generateScenarios("kafka"))
+        .flatExtracting(Scenario::steps)
+        .hasAtLeastOneElementOfType(Step.SettleUnderLoad.class);
+  }
+
+  private static List<Scenario> generateScenarios(String target) {
+    try (Build build = loadBuild(target)) {
+      CampaignConfig config = ConfigReader.parse("default.yaml", "{}");
+      ScenarioFactory factory =
+          new RunExecutor(build.createCampaign(config), build.target()).getScenarioFactory();
+      return IntStream.range(0, 200)
+          .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
+          .toList();
+    }
+  }
+
+  private static RunOutcome runScript(String script, Path... libraryJars) {
+    try (Build build = loadBuild("raft", libraryJars)) {
+      Scenario scenario =
+          build.createScenario(ConfigReader.parse("script.yaml", "{" + script + "}"));
+      return Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+    }
+  }
+
+  private static Build loadBuild(String target, Path... libraryJars) {
+    return Build.loadBuild(TargetBundle.locate(Main.getHome(), target, List.of(libraryJars)));
+  }
+}

@@ -1,0 +1,21 @@
+# The promotion of an unreachable node excuses the stall that it causes
+
+- State: open
+- Found by: [a blind score](../fifth-blind-score.md)
+- Test: `MissedBugsIT.reportsTriggeredMutant`
+
+## Symptom
+
+The mutant `voter-promoted-before-catch-up` passes the default campaign. A script with its trigger is only inconclusive.
+
+## Cause
+
+`MajorityCheck` requires progress only while the connected nodes are a quorum in every running node's configuration. The
+mutant's joint configuration ends that.
+
+## Fix
+
+None; the test is expected to fail. Judging by the configuration before the change would cause false alarms. Raft permits a
+promotion without a catch-up, and a new voter may also fail just after its catch-up. A rule needs a capability that promises the catch-up.
+
+For the bundled library, the mutant fails `ClusterTest.newVoterIsNotPromotedBeforeItHasCaughtUp`, which `mutants/verify` checks.

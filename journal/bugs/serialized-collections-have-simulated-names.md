@@ -1,0 +1,22 @@
+# A serialized collection cannot be read outside the simulator
+
+- State: open
+- Found by: a review of the documentation
+- Test: `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap`
+
+## Symptom
+
+Java serialization writes the class of a hashed collection as `simulated.java.util...`, so a real JVM cannot read such a file of an
+exported disk.
+
+Other differences have no test. Hash order and error messages are those of Java 17, a full disk counts bytes and not blocks, and `/tmp`
+exists only if the adapter creates it. [Rare calls](remaining-jdk-differences.md) differ too.
+
+## Cause
+
+The sandbox replaces those collections with renamed copies, to make their order deterministic.
+
+## Fix
+
+None, and no attempt; the test is expected to fail. Every object stream, including a library's subclass, would have to translate
+class descriptors in both directions.
