@@ -146,4 +146,47 @@ steps: [{elect: A}, {write: 2}, {isolate: B}, {write: 10}, {snapshot: [A, C]}, s
     assertThat(summary.at("/runs/violated").asInt()).isEqualTo(RUN_COUNT);
     assertThat(summary.at("/findings/0/rule").asText()).isEqualTo("no-progress");
   }
+
+  @Test
+  void sweepRecoversANodeThatCrashesAtTheEndOfSettle() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "config.yaml",
+            """
+            sweep: {nodes: B, phase: follower}
+            disk: {model: portable}
+            steps:
+              - elect: A
+              - write: 3
+              - stall_disk: {nodes: B, duration: 100ms, executor: 2}
+              - snapshot: {nodes: B, wait: false}
+            """);
+    Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
+
+    launcher.runCommand("check", config, "--output", "good").assertStatus(0);
+    launcher
+        .runCommand("check", config, "--output", "bad", "--library", mutant, "--fail-fast")
+        .assertStatus(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{stall_disk: {nodes: B, duration: 40s, executor: 2}}, start_cycle, {write: 1}",
+        "start_cycle, {stall_disk: {nodes: B, duration: 500ms, executor: 2}}"
+      })
+  void diskStallInACycleIsNoLeak(String steps) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            snapshot: {interval: 5}
+            steps: [{elect: A}, {write: 2}, %s, {repeat_cycle: {count: 3, compact: false}}]
+            """
+                .formatted(steps));
+
+    launcher.runCommand("replay", script).assertStatus(0);
+  }
 }

@@ -123,4 +123,28 @@ class NightIT {
     }
     return schedules;
   }
+
+  @Test
+  void enlargementSkipsAProfileThatCannotBeEnlarged() throws IOException {
+    JsonNode summary =
+        checkCampaign(
+            """
+        runs: 60
+        search: {enlarged_percent: 10}
+        profiles: [{name: periodic, weight: 4, snapshot: {interval: 25}}, {name: default, weight: 2}]
+        """,
+            "out");
+
+    assertThat(summary.at("/runs/full_size").asInt()).isBetween(4, 6);
+  }
+
+  @Test
+  void enlargementWithoutASuitableProfileIsAUsageError() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "night.yaml", "{runs: 8, search: {enlarged_percent: 25}, network: {bandwidth: 1MB}}");
+
+    launcher.runCommand("check", config).assertStatus(2);
+  }
 }

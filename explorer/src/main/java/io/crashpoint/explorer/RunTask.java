@@ -9,4 +9,9 @@ import io.crashpoint.scenario.seed.Schedule;
  * @param originClassHash the {@link StateKey#classHash} of the fault that this run adds; 0 for a
  *     fresh seed
  */
-public record RunTask(long runId, Schedule schedule, long originClassHash) {}
+public record RunTask(long runId, Schedule schedule, long originClassHash) {
+  /** Returns whether the run is enlarged without a small run, so that its executor chooses one. */
+  public boolean isFreshEnlargement() {
+    return schedule.enlarged() && originClassHash == 0;
+  }
+}

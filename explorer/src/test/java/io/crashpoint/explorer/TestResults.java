@@ -7,6 +7,7 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -53,7 +54,9 @@ public final class TestResults {
       boolean fullSize) {
     return new RunResult(
         task.runId(),
-        "seed" + task.runId(),
+        task.isFreshEnlargement()
+            ? new SeedToken(0, 0, task.schedule()).toString()
+            : "seed" + task.runId(),
         verdict,
         task.runId(),
         eventCount,

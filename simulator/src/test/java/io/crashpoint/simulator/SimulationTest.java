@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
@@ -22,6 +24,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
@@ -85,6 +88,26 @@ class SimulationTest {
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).contains("the run never made that storage call");
+  }
+
+  @Test
+  void printedScenarioKeepsAnAddressedFaultOptional() {
+    String config =
+        SCRIPT + "\naddressed_faults: [{node: A, phase: %s, role: state.tmp, call: write}]";
+    List<Fault> addedFaults = createScenario(config.formatted("leader")).faults();
+    Scenario scenario =
+        createFactory(config.formatted("install"))
+            .createScenario(Schedule.createFresh(0, 1).withFaults(addedFaults));
+    String text = ScenarioWriter.formatScenario("fake", scenario, new TreeMap<>());
+
+    RunOutcome outcome =
+        runScenario(
+            new ScenarioFactory(ConfigReader.parse("test.yaml", text), TARGET.getTarget(), "0")
+                .createScenario(Schedule.createFresh(0, 1)));
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+    assertThat(outcome.traceDigest()).isEqualTo(runScenario(scenario).traceDigest());
+    assertThat(text.substring(text.indexOf("addressed_faults"))).containsOnlyOnce("optional: true");
   }
 
   @Test

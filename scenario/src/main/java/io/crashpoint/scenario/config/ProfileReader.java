@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Setting;
@@ -148,7 +149,9 @@ final class ProfileReader {
         choices,
         libraryChoices,
         script,
-        script == null ? Script.NONE : createScript(script.size()),
+        createScript(
+            script,
+            faults.stream().filter(StepReader::isOptionalFault).map(reader::readFault).toList()),
         faults.stream().map(reader::readFault).toList(),
         masks,
         scenarioSeed);
@@ -192,9 +195,10 @@ final class ProfileReader {
     scriptedStepCount = 0;
   }
 
-  private Script createScript(int stepCount) {
+  private Script createScript(@Nullable List<Step> script, List<Fault> optionalFaults) {
+    int stepCount = script == null ? 0 : script.size();
     return scriptedStepCount == null
-        ? new Script(stepCount, true)
-        : new Script(Math.min(stepCount, scriptedStepCount), false);
+        ? new Script(stepCount, script != null, optionalFaults)
+        : new Script(Math.min(stepCount, scriptedStepCount), false, optionalFaults);
   }
 }

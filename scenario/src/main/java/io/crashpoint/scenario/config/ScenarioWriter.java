@@ -11,8 +11,10 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.function.UnaryOperator;
@@ -60,9 +62,10 @@ public final class ScenarioWriter {
     scenario.steps().forEach(step -> text.append("  - ").append(step.format()).append('\n'));
     if (!scenario.faults().isEmpty()) {
       text.append("addressed_faults:\n");
-      scenario
-          .faults()
-          .forEach(fault -> text.append("  - ").append(formatFault(fault)).append('\n'));
+      List<Fault> optionalFaults = new ArrayList<>(script.optionalFaults());
+      for (Fault fault : scenario.faults()) {
+        text.append("  - ").append(formatFault(fault, optionalFaults.remove(fault))).append('\n');
+      }
     }
     if (!finding.isEmpty()) {
       text.append(ConfigReader.END_KEY).append(": true\n");
@@ -72,6 +75,10 @@ public final class ScenarioWriter {
 
   /** Returns {@code fault} as a YAML mapping on one line. */
   public static String formatFault(Fault fault) {
+    return formatFault(fault, /* optional= */ false);
+  }
+
+  private static String formatFault(Fault fault, boolean optional) {
     CallAddress address = fault.address();
     Map<String, String> fields = new LinkedHashMap<>();
     fields.put("node", NodeSet.formatNode(address.node()));
@@ -85,6 +92,9 @@ public final class ScenarioWriter {
       if (parameter.equals(Parameter.KIND) || !Action.CRASH.hasDefault(effect, parameter)) {
         fields.put(parameter.key(), Action.CRASH.formatArgument(effect, parameter));
       }
+    }
+    if (optional) {
+      fields.put(Parameter.OPTIONAL.key(), "true");
     }
     return formatMapping(fields);
   }

@@ -22,8 +22,11 @@ import java.util.stream.Stream;
 
 /** Reads the steps and addressed faults of a scripted scenario. */
 final class StepReader {
-  private static final List<String> ADDRESS_KEYS =
-      List.of("node", "incarnation", "phase", "role", "call", "occurrence");
+  /** The keys of an addressed fault, other than those of its effect. */
+  private static final List<String> FAULT_KEYS =
+      List.of(
+          "node", "incarnation", "phase", "role", "call", "occurrence", Parameter.OPTIONAL.key());
+
   static final List<Parameter<?>> EFFECT_PARAMETERS =
       List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS);
   private static final ValueType<Long> POSITIVE = ValueType.createInteger(1, Integer.MAX_VALUE);
@@ -83,10 +86,10 @@ final class StepReader {
     Map<String, YamlValue> address = new HashMap<>();
     Map<Parameter<?>, Object> effect = new HashMap<>();
     for (YamlValue entry : element.getEntries("")) {
-      if (ADDRESS_KEYS.contains(entry.key())) {
+      if (FAULT_KEYS.contains(entry.key())) {
         address.put(entry.key(), entry);
       } else {
-        readArgument(effect, EFFECT_PARAMETERS, entry, ADDRESS_KEYS);
+        readArgument(effect, EFFECT_PARAMETERS, entry, FAULT_KEYS);
       }
     }
     Function<String, YamlValue> require =
@@ -114,6 +117,15 @@ final class StepReader {
             require.apply("call").getValue(ValueType.createEnum(CallKind.values())),
             readPositive.applyAsInt("occurrence")),
         ((Step.Crash) Action.CRASH.createStep(effect)).getEffect());
+  }
+
+  /** Returns whether a run need not reach the addressed fault {@code element}. */
+  static boolean isOptionalFault(YamlValue element) {
+    return element.getEntries("").stream()
+        .anyMatch(
+            entry ->
+                entry.key().equals(Parameter.OPTIONAL.key())
+                    && entry.getValue(Parameter.OPTIONAL.type()));
   }
 
   private static boolean isNamedOnly(Nodes nodes) {

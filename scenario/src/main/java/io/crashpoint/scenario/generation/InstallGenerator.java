@@ -68,6 +68,7 @@ final class InstallGenerator {
           steps.drawCrash(steps.drawDuration(), Nodes.NONE),
           settings.getSnapshotChunkCount() + 8,
           PhaseFilter.INSTALL);
+      steps.markLastStepRequested();
     }
     steps.addStepIf(down, new Step.Restart(first));
     if (!fullSize && steps.drawOption(SOMETIMES)) {

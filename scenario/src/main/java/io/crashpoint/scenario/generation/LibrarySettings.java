@@ -2,6 +2,7 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
@@ -22,10 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class LibrarySettings {
   private final SortedMap<String, List<String>> declaredChoices;
   private final Map<String, SettingType> declaredTypes;
+  private final Map<String, String> loadSettings;
 
   public LibrarySettings(Target target) {
     declaredChoices = target.getSettingChoices();
     declaredTypes = target.getSettingTypes();
+    loadSettings = target.getLoadSettings();
   }
 
   /**
@@ -38,6 +41,10 @@ public final class LibrarySettings {
     declaredChoices.forEach(
         (name, values) ->
             choices.put(name, profile.steps() == null ? values : values.subList(0, 1)));
+    if (profile.steps() != null
+        && profile.steps().stream().anyMatch(Step.SettleUnderLoad.class::isInstance)) {
+      loadSettings.forEach((name, value) -> choices.put(name, List.of(value)));
+    }
     Set<String> givenNames = new HashSet<>();
     profile
         .libraryChoices()

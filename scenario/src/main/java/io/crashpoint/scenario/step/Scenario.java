@@ -59,6 +59,12 @@ public record Scenario(
     return new Scenario(seed, settings, library, marked, script, faults, masks);
   }
 
+  /** Requires every addressed fault other than {@code optionalFaults}. */
+  public Scenario withOptionalAddressedFaults(List<Fault> optionalFaults) {
+    Script changed = new Script(script.stepCount(), script.strict(), optionalFaults);
+    return new Scenario(seed, settings, library, steps, changed, faults, masks);
+  }
+
   public Scenario withMasks(List<Mask> otherMasks) {
     return new Scenario(seed, settings, library, steps, script, faults, otherMasks);
   }

@@ -10,8 +10,8 @@ import java.util.List;
  * @param strict whether a scripted step that does not complete makes the run inconclusive. It is
  *     false once a search has added a fault or the shrinker has removed steps, and has no effect on
  *     the trace.
- * @param optionalFaults the profile's addressed faults, once a search has added a fault that may
- *     make them unreachable
+ * @param optionalFaults the addressed faults that a run need not reach: those that the file marks,
+ *     or all of the profile's once a search has added a fault
  */
 public record Script(int stepCount, boolean strict, List<Fault> optionalFaults) {
   public static final Script NONE = new Script(0, false);

@@ -49,7 +49,7 @@ final class ConfigSchema {
           "situation": {"enum": ["all"]},
           "step": {"anyOf": [{"enum": []}, {"type": "object", "minProperties": 1, "maxProperties": 1, "additionalProperties": false}]},
           "fault": {"type": "object", "additionalProperties": false, "required": ["node", "phase", "role", "call"], "properties": {
-            "node": {"type": "string"}, "role": {"type": "string"},
+            "node": {"type": "string"}, "role": {"type": "string"}, "optional": {"type": "boolean"},
             "incarnation": {"type": "integer", "minimum": 1}, "occurrence": {"type": "integer", "minimum": 1}}},
           "profile": {"type": "object", "properties": {
             "name": {"type": "string"},

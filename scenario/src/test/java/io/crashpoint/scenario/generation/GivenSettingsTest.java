@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
@@ -97,5 +98,26 @@ class GivenSettingsTest {
         .flatMap(seed -> LongStream.of(seed, seed | FocusedRun.SEED_BIT))
         .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
         .toList();
+  }
+
+  @Test
+  void installCrashesNeedNoUniformCrashes() {
+    assertThat(
+            listSteps(
+                    "faults: {crashes: 0, io_errors: 0, slow_calls: 0, install_crash_percent: 100}")
+                .filter(Step.Crash.class::isInstance)
+                .map(step -> ((Step.Crash) step).phase()))
+        .containsOnly(PhaseFilter.INSTALL);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "steps: [settle_under_load] | 100",
+        "{steps: [settle_under_load], library: {depth: 4}} | 4"
+      })
+  void scriptedLoadCheckDefaultsToTheLoadSettings(String text, String expectedDepth) {
+    assertThat(listScenarios(text).get(0).library()).containsEntry("depth", expectedDepth);
   }
 }

@@ -27,7 +27,7 @@ final class InjectedErrors {
   /** A library may pass on only the text of an error, so the message identifies it. */
   private static final Pattern INJECTED_MESSAGES =
       Pattern.compile(
-          "Input/output error|No space left on device|Too many open files|sync failed|"
+          "Input/output error|No space left on device|Too many open files|"
               + FailureCause.STATE_MACHINE_ERROR);
 
   /** An error in a return value has no message, so the library describes it in its own words. */
@@ -46,6 +46,9 @@ final class InjectedErrors {
   /** The time of the latest failed call or short write. */
   private long errorMicros;
 
+  /** Whether a call failed that {@link java.io.FileDescriptor#sync} reports as "sync failed". */
+  private boolean syncFailed;
+
   private long syncMicros;
   private long applyMicros;
 
@@ -59,8 +62,10 @@ final class InjectedErrors {
     failedCallMicros = errorMicros;
   }
 
-  void recordFailedCall(String path) {
+  void recordFailedCall(StorageCall call) {
     recordFailedCall();
+    syncFailed |= call.kind() == CallKind.SYNC;
+    String path = call.path();
     // A storage call names the root ".", which most messages contain. The library sees it as "/".
     failedFileNames.add(path.equals(".") ? "/" : path.substring(path.lastIndexOf('/') + 1));
   }
@@ -116,6 +121,7 @@ final class InjectedErrors {
 
   private boolean isErrorNamed(String messages, SimulatedDisk disk) {
     return INJECTED_MESSAGES.matcher(messages).find()
+        || (syncFailed && containsWord(messages, "sync failed"))
         || (disk.hasErrorWithoutException()
             && (STORAGE_TERMS.matcher(messages).find()
                 || failedFileNames.stream().anyMatch(name -> containsWord(messages, name))));

@@ -84,6 +84,11 @@ public final class FaultInjector {
     return skippedSteps;
   }
 
+  /** Returns the optional addressed faults that were not injected. */
+  public List<Fault> listSkippedFaults() {
+    return List.copyOf(pendingOptionalFaults);
+  }
+
   public boolean hasSkippedStep() {
     return firstSkippedStep != null;
   }

@@ -182,6 +182,9 @@ final class FaultCycle {
     Nodes nodes = Nodes.createNamed(measuredNodes);
     Step catchUp = new Step.CatchUp(nodes);
     cause = dispatcher.runStep(catchUp, stepIndex);
+    if (cause == null && repetitionNumber > SHORT_REPETITION_COUNT) {
+      waitForUnblockedNodes(cluster.selectNodes(nodes));
+    }
     boolean logBounded = step.compact() || findLongestInterval() > 0;
     return cause == null && logBounded ? compactLogs(nodes, step.compact(), stepIndex) : cause;
   }
@@ -248,6 +251,22 @@ final class FaultCycle {
     return Math.min(entryCount, Step.RepeatCycle.LEAK_REPETITION_COUNT);
   }
 
+  /**
+   * A node can neither save a snapshot nor delete a file during a pause, disk stall or slow call.
+   */
+  private void waitForUnblockedNodes(List<ClusterNode> nodes) {
+    for (ClusterNode node : nodes) {
+      node.withIncarnation(
+          incarnation -> {
+            long remainingMicros =
+                cluster.getBlockedUntilMicros(incarnation) - context.queue().getNowMicros();
+            if (remainingMicros > 0) {
+              context.queue().advanceTime(remainingMicros + context.getElectionTimeouts(1));
+            }
+          });
+    }
+  }
+
   /** A slow disk may still have deletions queued, which the next crash would cancel. */
   private @Nullable String waitForStableUsage(List<ClusterNode> nodes) {
     List<ResourceUsage> previous = List.of();
@@ -258,6 +277,7 @@ final class FaultCycle {
       }
       previous = usages;
       context.queue().advanceTime(context.getElectionTimeouts(1));
+      waitForUnblockedNodes(nodes);
     }
     return "a member's files kept changing";
   }

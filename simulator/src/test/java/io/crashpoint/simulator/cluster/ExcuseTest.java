@@ -143,7 +143,8 @@ class ExcuseTest {
   void falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm() {
     BooleanSupplier call = () -> FileCalls.mkdir(new File("/export"));
 
-    for (String message : List.of("unknown namespace", "no exporter")) {
+    for (String message :
+        List.of("unknown namespace", "no exporter", "resync failed", "log sync failed")) {
       assertThat(
               runLateFailure(
                       SCRIPT.formatted("{write: 1}"), call, new IllegalStateException(message))

@@ -52,7 +52,11 @@ public final class Shrinker {
     /** A fixed build need not reach a fault that the finding's own run did not inject. */
     public Result {
       finding =
-          finding.withScenario(finding.scenario().withOptionalFaults(statistics::isStepSkipped));
+          finding.withScenario(
+              finding
+                  .scenario()
+                  .withOptionalFaults(statistics::isStepSkipped)
+                  .withOptionalAddressedFaults(statistics.getSkippedFaults()));
     }
   }
 
