@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.sandbox.fixture.DivergingLibrary;
+import io.crashpoint.sandbox.fixture.InitializingLibrary;
+import io.crashpoint.sandbox.fixture.PlatformLibrary;
 import io.crashpoint.sandbox.fixture.SchedulingLibrary;
 import io.crashpoint.sandbox.fixture.SemanticsLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -58,12 +60,51 @@ class RealJvmComparisonTest {
         "callFinalizer"
       })
   void returnsResultOfRealJvm(String methodName, @TempDir Path directory) throws Exception {
+    assertResultOfRealJvm(SemanticsLibrary.class, methodName, directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "extendFileWhileInterrupted",
+        "findCodeSource",
+        "readSpecVersion",
+        "readMissingAttribute"
+      })
+  void returnsResultOfRealPlatform(String methodName, @TempDir Path directory) throws Exception {
+    assertResultOfRealJvm(PlatformLibrary.class, methodName, directory);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "readDerivedConstant",
+        "readFileNameConstant",
+        "useEnumWithLogger",
+        "useStateNestedInEnum",
+        "registerThroughHelper",
+        "readFieldOfSubclass"
+      })
+  void initializesClassesOfEachNodeLikeRealJvm(String methodName, @TempDir Path home)
+      throws Exception {
+    Object expected = InitializingLibrary.class.getMethod(methodName).invoke(null);
+    try (LoadedTarget target =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      for (int seed = 1; seed <= 2; seed++) {
+        assertThat(new FixtureNode(seed).callMethod(target, "InitializingLibrary." + methodName))
+            .isEqualTo(expected);
+      }
+    }
+  }
+
+  private static void assertResultOfRealJvm(Class<?> library, String methodName, Path directory)
+      throws Exception {
     Object expected =
-        SemanticsLibrary.class
-            .getMethod(methodName, String.class)
-            .invoke(null, directory.toString());
+        library.getMethod(methodName, String.class).invoke(null, directory.toString());
     for (LoadedTarget target : List.of(plainTarget, threadedTarget)) {
-      assertThat(new FixtureNode(1).callMethod(target, "SemanticsLibrary." + methodName, "/"))
+      assertThat(
+              new FixtureNode(1)
+                  .callMethod(target, library.getSimpleName() + "." + methodName, "/"))
           .as("%s with threads=%s", methodName, target.getThreadMode())
           .isEqualTo(expected);
     }
@@ -75,6 +116,7 @@ class RealJvmComparisonTest {
         "lockWrapperFromMethodReference",
         "sumParallelStreams",
         "waitForFractionalTimeout",
+        "awaitLongerUptime",
         "awaitEnqueuedReference"
       })
   void returnsResultOfRealThreads(String methodName) throws Exception {
@@ -100,6 +142,7 @@ class RealJvmComparisonTest {
         "compareSingletonOfEnum",
         "findNameThatEnumStored",
         "yieldInFiniteLoop",
+        "readClockInRemoveIf",
         "closeChannelOfStream",
         "deserializeMethodReference",
         "serializeHashMap",

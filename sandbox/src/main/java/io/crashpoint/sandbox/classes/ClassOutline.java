@@ -9,8 +9,8 @@ import org.objectweb.asm.Opcodes;
 
 /**
  * Reduces a class file to its outline: its declarations, its static initializer and, in an enum,
- * its constructors. The rewriting of one class reads only the outlines of others, so a changed
- * method body affects no other class.
+ * its constructors and private methods. The rewriting of one class reads only the outlines of
+ * others, so a changed method body affects no other class.
  */
 public final class ClassOutline extends ClassVisitor {
   private final boolean isEnum;
@@ -38,6 +38,9 @@ public final class ClassOutline extends ClassVisitor {
       @Nullable String signature,
       String @Nullable [] exceptions) {
     MethodVisitor method = super.visitMethod(access, name, descriptor, signature, exceptions);
-    return name.equals("<clinit>") || (isEnum && name.equals("<init>")) ? method : null;
+    return name.equals("<clinit>")
+            || (isEnum && (name.equals("<init>") || (access & Opcodes.ACC_PRIVATE) != 0))
+        ? method
+        : null;
   }
 }

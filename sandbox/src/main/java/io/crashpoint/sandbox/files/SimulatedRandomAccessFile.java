@@ -100,7 +100,7 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
       throw new IOException("Invalid argument", exception);
     }
     if (length() < length) {
-      ((DiskChannel) getChannel()).extendTo(length);
+      ((DiskChannel) descriptor.requireChannel()).extendTo(length);
     }
   }
 

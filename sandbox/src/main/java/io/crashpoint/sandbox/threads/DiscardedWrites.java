@@ -14,36 +14,46 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports an escape if the initializer of an enum stores a constant in the static fields of an
- * isolated class. That initializer runs once for all nodes, so it has only a temporary copy of
- * those fields. Its other writes are not reported, because they usually fill caches.
+ * Reports an escape if the initializer of an enum stores one of its constants in the static fields
+ * of an isolated class. That initializer runs once for all nodes, so it has only a temporary copy
+ * of those fields. Its other writes are not reported, because they usually fill caches.
  */
 public final class DiscardedWrites {
   /** Reaches an element of a collection in a singleton in a static field. */
   private static final int MAX_DEPTH = 3;
 
   private final Map<StaticFields, Integer> constantCounts = new LinkedHashMap<>();
+  private final Class<?> enumClass;
+  private final @Nullable DiscardedWrites outerDetector;
   private int initializerDepth;
 
-  private DiscardedWrites() {}
+  private DiscardedWrites(Class<?> enumClass, @Nullable DiscardedWrites outerDetector) {
+    this.enumClass = enumClass;
+    this.outerDetector = outerDetector;
+  }
 
-  /** Called at the start of an enum's initializer. */
-  public static void startDetection() {
-    Sandbox.getCurrent()
-        .getRunState()
-        .getSingletons()
-        .put(DiscardedWrites.class, new DiscardedWrites());
+  /** Called at the start of the initializer of {@code enumClass}. */
+  public static void startDetection(Class<?> enumClass) {
+    getSingletons().put(DiscardedWrites.class, new DiscardedWrites(enumClass, findDetector()));
+  }
+
+  /** Called at the end of an enum's initializer, which that of another enum may have triggered. */
+  public static void finishDetection() {
+    checkFields();
+    getSingletons()
+        .computeIfPresent(
+            DiscardedWrites.class, (type, detector) -> ((DiscardedWrites) detector).outerDetector);
   }
 
   /** Reports the first temporary copy that has gained a constant since its initialization. */
-  public static void checkFields() {
+  private static void checkFields() {
     DiscardedWrites detector = findDetector();
     if (detector == null || detector.initializerDepth > 0) {
       return;
     }
     detector.constantCounts.forEach(
         (fields, initialCount) -> {
-          if (countConstants(fields, 0) > initialCount) {
+          if (detector.countConstants(fields, 0) > initialCount) {
             Escapes.reportEscape(
                 "the initializer of an enum, which all nodes share, stores a constant in "
                     + fields.getClass().getName().replace(StaticFields.NAME_SUFFIX, "")
@@ -67,16 +77,19 @@ public final class DiscardedWrites {
       detector.initializerDepth--;
     }
     detector.constantCounts.put(fields, 0);
-    detector.constantCounts.replaceAll((copy, previous) -> countConstants(copy, 0));
+    detector.constantCounts.replaceAll((copy, previous) -> detector.countConstants(copy, 0));
   }
 
   private static @Nullable DiscardedWrites findDetector() {
-    return (DiscardedWrites)
-        Sandbox.getCurrent().getRunState().getSingletons().get(DiscardedWrites.class);
+    return (DiscardedWrites) getSingletons().get(DiscardedWrites.class);
   }
 
-  private static int countConstants(@Nullable Object value, int depth) {
-    if (value instanceof Enum) {
+  private static Map<Class<?>, Object> getSingletons() {
+    return Sandbox.getCurrent().getRunState().getSingletons();
+  }
+
+  private int countConstants(@Nullable Object value, int depth) {
+    if (enumClass.isInstance(value)) {
       return 1;
     }
     return value == null || depth == MAX_DEPTH
