@@ -237,6 +237,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
+| [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy`, `trustsCopyOfStoppedServerWithNewTimes` |
 | [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
 | [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | `RestoredMajorityTest.intactVoterStopsUntilItIsEmptied` |
 | [`RESTORED` was forgotten if recovery did not finish](restored-mode-lost-in-recovery.md) | fixed | `LostVoterTest.restoredModeSurvivesFailedRecovery` |

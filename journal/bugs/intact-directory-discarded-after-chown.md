@@ -15,6 +15,6 @@ The first [check for file copies](live-copy-of-store-member-loses-commits.md) to
 ## Fix
 
 A suspicion costs no data. The directory takes part in elections, loses ties, and is replaced only after the other two have committed without it.
-An only member refuses a directory only on evidence that `chown` cannot give.
+A `chown` is forgotten at the next checkpoint. Until then, an only member [still refuses](restore-with-cp-starts-torn-copy.md) to start after a crash.
 
 At first a suspect standby waited for a confirmed one. The new test showed two suspect standbys that waited for each other.

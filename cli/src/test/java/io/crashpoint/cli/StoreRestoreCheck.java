@@ -126,6 +126,7 @@ final class StoreRestoreCheck {
     "cp -a postgres copy && rm -r postgres && mv copy postgres, may be a file copy",
     "touch -r postgres/global/pg_control postgres/global/pg_control, may be a file copy",
     "touch -r postgres/PG_VERSION postgres/base/1/1259, may be a file copy",
+    "cp -r postgres copy && cp -rT copy postgres, may be a file copy",
     "dd if=/dev/zero of=postgres/global/pg_control count=1 conv=notrunc, has a wrong checksum"
   })
   void clonesMemberWithUnusableDirectory(String diskCommand, String expectedCause)
@@ -135,7 +136,13 @@ final class StoreRestoreCheck {
       store.killMembers(0, 1, 2);
       store.runShell("cd store-" + standby + " && " + diskCommand);
       Path movedDirectory = directory.resolve("store-" + standby + "/postgres.damaged");
-      store.startMembers(0, 1, 2);
+      store.startMembers(standby);
+      TestFleet.waitUntil("Patroni runs", () -> !store.findPatroni(standby).isEmpty());
+      assertThat(Files.exists(movedDirectory))
+          .as("moved while the others are down")
+          .isEqualTo(expectedCause.contains("checksum"));
+
+      store.startMembers((standby + 1) % 3, (standby + 2) % 3);
       store.waitUntilReady();
       store.waitForLog(standby, expectedCause);
       assertThat(movedDirectory).exists();
@@ -163,16 +170,41 @@ final class StoreRestoreCheck {
     try (TestStore store = new TestStore(directory, 1)) {
       store.startMembers(0);
       store.commitArtifacts();
+      store.runShell("chmod -R u+r store-0/postgres/{PG_VERSION,global,base/1}");
+      store.queryPrimary("CHECKPOINT");
       store.killMembers(0);
-      store.runShell("chmod -R u+r store-0");
       store.startMembers(0);
       store.commitAndAudit();
       store.killMembers(0);
+      store.runShell("cp -a store-0 copy && cp -aT copy store-0");
+      for (String name : List.of("copy", "store-0")) {
+        store.runShell(
+            "timeout 60 "
+                + TestStore.locateScript("run-postgres")
+                + " config/store 0 "
+                + name
+                + " &>output; true");
+        assertThat(directory.resolve("output")).content().contains("may be a file copy");
+      }
+    }
+  }
+
+  @Test
+  void trustsCopyOfStoppedServerWithNewTimes() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
       store.runShell(
-          "cp -a store-0 copy; timeout 60 "
-              + TestStore.locateScript("run-postgres")
-              + " config/store 0 copy &>output; true");
-      assertThat(directory.resolve("output")).content().contains("is a file copy");
+          """
+          source %s
+          install -d -o postgres original
+          "${run_prefix[@]}" $postgres_bin/initdb --no-sync original
+          $deploy_directory/check-data-directory original
+          cp -r original copy
+          sleep 0.1
+          chmod -R u+r copy/base
+          $deploy_directory/check-data-directory copy
+          """
+              .formatted(TestStore.locateScript("common.sh")));
+      assertThat(directory.resolve("copy/crashpoint.suspect")).doesNotExist();
     }
   }
 
