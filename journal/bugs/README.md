@@ -6,6 +6,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 |---|---|---|
 | [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | open | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | open | `known-bugs/canary-task-ignores-priority/repro` |
+| [Clock reads in `forEach` or `removeIf` become a stall](clock-reads-in-for-each-become-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | none, because neither case was reproduced |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | none, because it would take minutes and depend on the speed of the machine |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | open | `known-bugs/costly-run-is-not-shrunk/repro` |
@@ -63,9 +64,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
 | [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
 | [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
+| [A pure helper made a class nested in an enum shared](class-nested-in-enum-shares-node-state.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [`System.nanoTime` did not advance across a sync](clock-stands-still-in-sync.md) | fixed | `ExecutorTasksTest.clockAdvancesAcrossSync` |
 | [A closed directory stream still returned its entries](closed-directory-stream-lists.md) | fixed | `DirectoryStreamTest.iteratesLazilyAsOnTheRealFileSystem` |
 | [The settings in `cluster.json` have no defaults](cluster-settings-have-no-defaults.md) | fixed | `ClusterDirectoryTest.appliesDefaultsOfOmittedSettings`, `namesCauseOfInvalidFile` |
+| [The code source named a jar that did not exist](code-source-names-missing-jar.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Concatenating the files of a trace discarded its steps](concatenated-files-ignore-steps.md) | fixed | `TraceReadingTest.ordersConcatenatedFilesByStep` |
 | [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
 | [Concurrent large requests make the leader run out of heap](concurrent-large-writes-exhaust-heap.md) | fixed | `MemoryLimitIT.answersLargestRequestOnEachConnection`, `HttpConnectionTest.largeRequestWaitsForPermitOrGets503` |
@@ -73,6 +76,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node reported its confirmation before it was durable](confirmed-before-durable.md) | fixed | `LostVoterTest.reportedConfirmationSurvivesCrash` |
 | [Queries that wait for the state machine have no limit](confirmed-queries-exhaust-heap.md) | fixed | `BacklogTest.leaderLimitsQueriesThatWaitForTheStateMachine` |
 | [A conflict during the last merge was dropped](conflict-during-last-merge.md) | fixed | `WorkerFailureTest.mergesConflictThatArrivesDuringLastMerge` |
+| [Reflection found no field in a class of derived constants](constant-class-vanishes-from-reflection.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [`check` gave up without trying the healthy coordinator](contact-timeout-skips-healthy-coordinator.md) | fixed | `CoordinatorTest.triesEveryCoordinatorBeforeGivingUp` |
 | [A coordinator stayed unavailable after the only store member's disk was replaced](coordinator-never-recovers-on-replaced-store.md) | fixed | `HealthTest.recoversAfterLedgerIsReplacedByEmptyDatabase` |
 | [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
@@ -96,6 +100,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
 | [What an enum's constructor stored in another class was discarded](enum-registry-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.reportsEscapeIfEnumChangesIsolatedClass` |
+| [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
@@ -108,6 +113,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
+| [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [`fleet runs` crashed on a task that a worker had refused](fleet-runs-crashes-on-refused-task.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
@@ -140,6 +146,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [With a hung trace disk, a node does not stop on SIGTERM](hung-trace-disk-blocks-exit.md) | fixed | `TraceRecorderTest.stopsWaitingForBlockedOutput` |
 | [A saved finding made the repaired library inconclusive](idle-crash-step-blocks-fixed.md) | fixed | `FindingEvidenceIT.aStepThatInjectsNothingOnTheFaultyBuildIsNotRequiredOfTheFixedOne` |
 | [Idle forwarding connections use up the leader's limit](idle-forwarding-connections-block-leader.md) | fixed | `HttpApiIT.leavesConnectionsOfLeaderFreeAfterForwardedBurst` |
+| [The stub management beans failed a correct library](idle-management-beans-fail-correct-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The idle timeout closes a connection during an upload](idle-timeout-closes-active-upload.md) | fixed | `HttpConnectionTest.restartsTimeoutWhenUploadBegins` |
 | [`validate` took quadratic time in ignored vote requests](ignored-vote-requests-quadratic.md) | fixed | none, as no test asserts a speed |
 | [A violation at a recovery without `crashed` became a pass](implied-crash-discards-recovery-violation.md) | fixed | `IncarnationEndTest.passesNoViolationAtARecoveryWithoutACrashRecord` |
@@ -256,6 +263,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `preVote`, a voter that could not receive prevented every election](send-only-voter-blocks-elections.md) | fixed | `ElectionAvailabilityTest.voterThatCannotReceiveRaisesItsTermOnceWithoutPreVote` |
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
+| [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
 | [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExcuseTest.onlyItsRemainderEndsTheExcuseOfAShortWrite` |
 | [Connections that send nothing use up the file descriptors](silent-connections-bypass-limit.md) | fixed | `NodeListenerTest` |
