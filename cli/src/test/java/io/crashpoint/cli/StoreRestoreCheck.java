@@ -190,6 +190,22 @@ final class StoreRestoreCheck {
   }
 
   @Test
+  void trustsCrashedServerWhoseOwnerChangedAfterCheckpoint() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.killMembers(0);
+      store.runShell("chown -R --reference=store-0/postgres store-0/postgres");
+      store.runShell(TestStore.locateScript("check-data-directory") + " store-0/postgres");
+      ExpectedFailure.expectFailure(
+          "only-store-member-refused-after-chown",
+          "crashpoint.suspect",
+          () ->
+              assertThat(directory.resolve("store-0/postgres/crashpoint.suspect")).doesNotExist());
+    }
+  }
+
+  @Test
   void trustsCopyOfStoppedServerWithNewTimes() throws Exception {
     try (TestStore store = new TestStore(directory, 1)) {
       store.runShell(
