@@ -129,3 +129,20 @@ call_etcd() {
 list_other_indexes() {
   printf '%s\n' "${!members[@]}" | grep -vx "$1"
 }
+
+# write_file PATH TEXT
+write_file() {
+  echo "$2" >"$1"
+  chown --reference="${1%/*}" "$1"
+  sync "$1" "${1%/*}"
+}
+
+# compute_checksum DIR: covers the tables, the commit states and the control file of a PostgreSQL directory.
+compute_checksum() {
+  (cd "$1" && find base global pg_xact pg_multixact -type f ! -name pg_internal.init -exec cksum {} +) | LC_ALL=C sort | sha256sum
+}
+
+# save_checksum DIR: after a shutdown, lets check-data-directory tell a whole copy from one that began earlier.
+save_checksum() {
+  if [[ -d $1/global ]]; then write_file "$1/crashpoint.checksum" "$(compute_checksum "$1")"; fi
+}

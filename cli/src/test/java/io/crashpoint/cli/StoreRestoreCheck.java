@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts a store with an old or empty disk. It needs the packages that .ci/fleet installs. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -205,6 +207,31 @@ final class StoreRestoreCheck {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void suspectsOnlyCopyThatBeganBeforeShutdown(int memberCount) throws Exception {
+    try (TestStore store = new TestStore(directory, memberCount)) {
+      store.startMembers(IntStream.range(0, memberCount).toArray());
+      store.commitArtifacts();
+      store.runShell("cp -a store-0/postgres/base early-base; test -d early-base");
+      store.commitAndAudit();
+      store.stopMember(0);
+      store.runShell(
+          """
+          set -e
+          cp -r store-0/postgres whole
+          cp -a store-0/postgres torn
+          rm -r torn/base
+          mv early-base torn/base
+          %1$s whole
+          %1$s torn
+          """
+              .formatted(TestStore.locateScript("check-data-directory")));
+      assertThat(directory.resolve("whole/crashpoint.suspect")).doesNotExist();
+      assertThat(directory.resolve("torn/crashpoint.suspect")).exists();
+    }
+  }
+
   @Test
   void trustsCopyOfStoppedServerWithNewTimes() throws Exception {
     try (TestStore store = new TestStore(directory, 1)) {
@@ -214,6 +241,7 @@ final class StoreRestoreCheck {
           install -d -o postgres original
           "${run_prefix[@]}" $postgres_bin/initdb --no-sync original
           $deploy_directory/check-data-directory original
+          save_checksum original
           cp -r original copy
           sleep 0.1
           chmod -R u+r copy/base

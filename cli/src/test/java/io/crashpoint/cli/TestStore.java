@@ -91,6 +91,17 @@ final class TestStore implements AutoCloseable {
         "the members have ended", () -> processes.stream().noneMatch(ProcessHandle::isAlive));
   }
 
+  /** Stops the PostgreSQL of a member with SIGTERM to its script, and kills its etcd. */
+  void stopMember(int index) throws Exception {
+    List<Process> loops = restartLoops.get(index);
+    Process loop = loops.get(loops.size() - 1);
+    ProcessHandle script = loop.children().findFirst().orElseThrow();
+    loop.destroyForcibly().waitFor();
+    script.destroy();
+    TestFleet.waitUntil("the script has ended", () -> script.info().command().isEmpty());
+    killMembers(index);
+  }
+
   /** Copies the directory of a running member to old/. */
   void copyMember(int index) throws Exception {
     List<ProcessHandle> processes = pauseMembers(index);
