@@ -29,7 +29,8 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
       origin = Event.DiskOrigin.REPLACED;
     } else if (stored.isBefore(traced)) {
       origin = Event.DiskOrigin.ROLLED_BACK;
-    } else if (stored.incarnation() > traced.incarnation()) {
+    } else if (stored.incarnation() > traced.incarnation()
+        || stored.sequence() == TracePosition.UNKNOWN_SEQUENCE) {
       origin = Event.DiskOrigin.UNKNOWN;
     }
     // In a trace, incarnation 1 starts from a freshly formatted directory.

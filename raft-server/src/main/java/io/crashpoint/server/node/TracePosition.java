@@ -11,7 +11,10 @@ import java.util.Locale;
 record TracePosition(int incarnation, long sequence) {
   static final TracePosition NONE = new TracePosition(0, 0);
 
-  /** Returns {@link #NONE} if {@code file} does not exist. Format version 1 has no sequence. */
+  /** The sequence of a file of format version 1, which holds only the incarnation. */
+  static final long UNKNOWN_SEQUENCE = -1;
+
+  /** Returns {@link #NONE} if {@code file} does not exist. */
   static TracePosition readFile(Path file) throws IOException {
     String line = StateFiles.readLine(file);
     if (line == null) {
@@ -22,7 +25,8 @@ record TracePosition(int incarnation, long sequence) {
     }
     String[] fields = line.split(" ", -1);
     return new TracePosition(
-        Integer.parseInt(fields[1]), fields.length == 2 ? 0 : Long.parseLong(fields[2]));
+        Integer.parseInt(fields[1]),
+        fields.length == 2 ? UNKNOWN_SEQUENCE : Long.parseLong(fields[2]));
   }
 
   void writeFile(Path file) throws IOException {
@@ -31,7 +35,7 @@ record TracePosition(int incarnation, long sequence) {
 
   boolean isBefore(TracePosition other) {
     return incarnation == other.incarnation
-        ? sequence < other.sequence
+        ? sequence != UNKNOWN_SEQUENCE && sequence < other.sequence
         : incarnation < other.incarnation;
   }
 }

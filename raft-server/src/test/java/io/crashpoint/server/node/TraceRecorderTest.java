@@ -97,7 +97,7 @@ class TraceRecorderTest {
       throws IOException {
     if (formatted) {
       RaftNode.formatStorage(0, directory, NodeSet.of(0));
-      Files.writeString(directory.resolve("incarnation"), "1 " + storedNumber + "\n");
+      new TracePosition(storedNumber, 0).writeFile(Incarnation.getPositionFile(directory));
     }
     assertThat(
             Incarnation.countStart(
@@ -105,5 +105,17 @@ class TraceRecorderTest {
                 new TracePosition(tracedNumber, 0),
                 restored ? Event.DiskOrigin.REPLACED : Event.DiskOrigin.RETAINED))
         .isEqualTo(new Incarnation(expectedNumber, expectedOrigin));
+  }
+
+  /** Version 1 has no sequence, so a backup from the last incarnation equals the current file. */
+  @ParameterizedTest
+  @CsvSource({"4, UNKNOWN", "3, ROLLED_BACK"})
+  void infersDiskOriginFromPositionOfVersion1(int storedNumber, Event.DiskOrigin expectedOrigin)
+      throws IOException {
+    RaftNode.formatStorage(0, directory, NodeSet.of(0));
+    Files.writeString(Incarnation.getPositionFile(directory), "1 " + storedNumber + "\n");
+    assertThat(
+            Incarnation.countStart(directory, new TracePosition(4, 0), Event.DiskOrigin.RETAINED))
+        .isEqualTo(new Incarnation(5, expectedOrigin));
   }
 }
