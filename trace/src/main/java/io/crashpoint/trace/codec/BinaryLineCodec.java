@@ -4,6 +4,7 @@ import io.crashpoint.trace.Event;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ final class BinaryLineCodec implements LineCodec {
     EventTypes.TAG.writeBinary(record.event().getClass(), fields);
     EventTypes.getType(record.event().getClass()).writeBinary(record.event(), fields);
     byte[] bytes = fields.toByteArray();
-    ByteBuffer.wrap(bytes).putInt(computeChecksum(bytes, bytes.length));
+    ByteBuffer.wrap(bytes).putInt(computeChecksum(bytes));
     var line = new ByteArrayOutputStream(bytes.length + 4);
     for (byte value : bytes) {
       if (value == '\n' || value == ESCAPE) {
@@ -44,27 +45,48 @@ final class BinaryLineCodec implements LineCodec {
     if (line.length == 0) {
       return null;
     }
-    byte[] bytes = new byte[line.length];
-    int length = 0;
-    for (int index = 0; index < line.length; index++) {
-      bytes[length++] =
-          line[index] == ESCAPE && index + 1 < line.length
-              ? (byte) (line[++index] ^ ESCAPE_MASK)
-              : line[index];
-    }
-    ByteBuffer input = ByteBuffer.wrap(bytes, 0, length);
-    if (length <= Integer.BYTES || input.getInt() != computeChecksum(bytes, length)) {
+    byte[] bytes = unescapeBytes(line);
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    if (bytes.length <= Integer.BYTES || input.getInt() != computeChecksum(bytes)) {
       throw new IllegalArgumentException("checksum mismatch");
     }
     try {
-      return new TraceRecord(
-          (Integer) NumberType.NODE.readBinary(input),
-          ((Long) NumberType.INCARNATION.readBinary(input)).intValue(),
-          (Long) NumberType.COUNTER.readBinary(input),
-          (Long) NumberType.COUNTER.readBinary(input) - 1,
-          (Event) EventTypes.getType(EventTypes.TAG.readBinary(input)).readBinary(input));
+      return readFields(input);
     } catch (BufferUnderflowException exception) {
       throw new IllegalArgumentException("record ends before its last field", exception);
+    }
+  }
+
+  private static byte[] unescapeBytes(byte[] line) {
+    ByteBuffer bytes = ByteBuffer.allocate(line.length);
+    for (int index = 0; index < line.length; index++) {
+      bytes.put(
+          line[index] == ESCAPE && index + 1 < line.length
+              ? (byte) (line[++index] ^ ESCAPE_MASK)
+              : line[index]);
+    }
+    return Arrays.copyOf(bytes.array(), bytes.position());
+  }
+
+  private static TraceRecord readFields(ByteBuffer input) {
+    return new TraceRecord(
+        (Integer) NumberType.NODE.readBinary(input),
+        ((Long) NumberType.INCARNATION.readBinary(input)).intValue(),
+        (Long) NumberType.COUNTER.readBinary(input),
+        (Long) NumberType.COUNTER.readBinary(input) - 1,
+        (Event) EventTypes.getType(EventTypes.TAG.readBinary(input)).readBinary(input));
+  }
+
+  @Override
+  public boolean isRecordPrefix(byte[] line) {
+    ByteBuffer input = ByteBuffer.wrap(unescapeBytes(line));
+    try {
+      readFields(input.position(Math.min(Integer.BYTES, input.limit())));
+      return false;
+    } catch (BufferUnderflowException exception) {
+      return true;
+    } catch (IllegalArgumentException exception) {
+      return false;
     }
   }
 
@@ -74,9 +96,9 @@ final class BinaryLineCodec implements LineCodec {
     return true;
   }
 
-  private static int computeChecksum(byte[] bytes, int length) {
+  private static int computeChecksum(byte[] bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes, Integer.BYTES, length - Integer.BYTES);
+    checksum.update(bytes, Integer.BYTES, bytes.length - Integer.BYTES);
     return (int) checksum.getValue();
   }
 }

@@ -12,4 +12,9 @@ interface LineCodec {
 
   /** Returns whether {@code line}, which does not decode, may be the start of a valid line. */
   boolean isCutLine(byte[] line) throws IOException;
+
+  /** Returns whether {@code line} is a cut line whose content shows that it lacks its end. */
+  default boolean isRecordPrefix(byte[] line) throws IOException {
+    return isCutLine(line);
+  }
 }

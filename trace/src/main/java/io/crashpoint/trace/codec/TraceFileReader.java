@@ -49,6 +49,7 @@ final class TraceFileReader implements Closeable {
   @Nullable TraceRecord readRecord() throws IOException {
     TraceFormatException cutLine = null;
     long cutLineCount = 0;
+    long prefixCount = 0;
     TraceRecord record = null;
     for (byte[] line = readLine(); line != null; line = readLine()) {
       try {
@@ -61,13 +62,16 @@ final class TraceFileReader implements Closeable {
         }
         cutLine = error;
         cutLineCount++;
+        prefixCount += codec.isRecordPrefix(line) ? 1 : 0;
       }
       if (record != null) {
         break;
       }
     }
     if (cutLine != null) {
-      cutLines.addCutLines(cutLine, cutLineCount);
+      // No record counts the incarnations at the end of a file, and each may leave a prefix.
+      cutLines.addCutLines(
+          cutLine, record == null ? Math.max(1, cutLineCount - prefixCount) : cutLineCount);
     }
     if (record == null) {
       cutLines.finishFile();

@@ -79,6 +79,19 @@ class TraceDirectoryTest {
         .endsWith(EVENTS.toArray(Event[]::new));
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void skipsSeveralCutLinesAtTheEndOfAFile(TraceEncoding encoding) throws IOException {
+    writeIncarnation(directory, encoding);
+    Path file = directory.resolve("A" + encoding.extension);
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    Files.writeString(
+        file, text + (text.substring(0, 7) + "\n").repeat(3), StandardCharsets.ISO_8859_1);
+    assertThat(readEvents(directory)).isEqualTo(EVENTS);
+    Files.writeString(file, text + "damaged line\n".repeat(2), StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> readEvents(directory)).isInstanceOf(TraceFormatException.class);
+  }
+
   @Test
   void skipsACutLineBeforeTheNextIncarnation() throws IOException {
     writeIncarnation(directory, TraceEncoding.NDJSON);
