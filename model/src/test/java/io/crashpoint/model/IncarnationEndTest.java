@@ -4,6 +4,7 @@ import static io.crashpoint.model.Script.A;
 import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.Script.D;
+import static io.crashpoint.model.Script.E;
 import static io.crashpoint.model.Script.createCluster;
 import static io.crashpoint.model.TraceAssertions.INCONCLUSIVE;
 import static io.crashpoint.model.TraceAssertions.PASS;
@@ -13,9 +14,11 @@ import static io.crashpoint.model.TraceAssertions.assertUnordered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.model.validation.OrderedValidator;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
+import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.StateDigest;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
@@ -161,7 +164,31 @@ class IncarnationEndTest {
     Script script = createCluster().proposeCommand(A).receiveEntries(A, B).syncLog(B).startNode(B);
     assertOrdered(
         script.recoverNode(B, script.nodes[B].log, 0, state -> state.commitIndex = 2),
+        "commit-not-saved");
+  }
+
+  @Test
+  void leavesACommitUndecidedThatALeadersTailMayHold() {
+    Script script = createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B).startNode(A);
+    assertOrdered(
+        script.recoverNode(A, script.nodes[A].log, 0, state -> state.commitIndex = 2),
         INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,acknowledged-entries-missing", "true,INCONCLUSIVE"})
+  void rejectsALostEntryWithoutACrashRecordUnlessALeaderLacksIt(
+      boolean leaderElected, String expected) {
+    Script script =
+        new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5)
+            .electLeader(A, 1, B, C)
+            .saveEntries(A, B, C, D, E)
+            .proposeCommand(A)
+            .replicateLog(A, B);
+    if (leaderElected) {
+      script.electLeader(C, 2, D, E);
+    }
+    assertOrdered(script.startNode(B).recoverNode(B, 1), expected);
   }
 
   @Test

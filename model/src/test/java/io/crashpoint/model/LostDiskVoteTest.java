@@ -45,10 +45,7 @@ class LostDiskVoteTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rejectsASecondVoteWithoutALogUnlessALaterEntryMayBeSaved(boolean replicated) {
-    Script script =
-        loseVote(
-            createCluster(ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES))
-                .emitEvent(A, new Event.ConfigurationApplied(1, ABC)));
+    Script script = loseVoteWithoutALog();
     if (replicated) {
       script.deliverMessage(C, A, new Message(Message.Kind.APPEND_RESPONSE, 1, 2, 0, true));
     }
@@ -92,5 +89,61 @@ class LostDiskVoteTest {
     assertOrdered(
         loseVote(script).storeVote(C, 2, C).grantVote(B, C),
         candidateHasChange ? "two-candidates" : PASS);
+  }
+
+  /** B and C were a pair. A and B have saved index 2, which adds A. */
+  private static Script createGrownPair(ProtocolProfile profile) {
+    return new Script(
+            profile.withClaimLevel(ClaimLevel.MESSAGES), new Configuration(0b110, 0, 0), 3)
+        .electLeader(B, 1, C)
+        .saveEntries(B, C)
+        .proposeConfiguration(B, ABC)
+        .saveEntries(B, A)
+        .emitEvent(B, new Event.ConfigurationApplied(2, ABC));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,7,two-candidates", "true,7,two-candidates", "true,6,PASS"})
+  void judgesARestartedCandidateByItsRecoveredVoters(
+      boolean onApply, long voters, String expected) {
+    Script script =
+        createGrownPair(onApply ? Scenarios.ON_APPLY : ProtocolProfile.JOINT_CONSENSUS)
+            .receiveEntries(B, C)
+            .restartNode(C, state -> state.configuration = new Configuration(voters, 0, 0));
+    assertOrdered(loseVote(script).storeVote(C, 2, C).grantVote(B, C), expected);
+  }
+
+  @Test
+  void judgesACandidateByTheChangeThatItAcknowledged() {
+    Script script = createGrownPair(ProtocolProfile.JOINT_CONSENSUS).replicateLog(B, C);
+    assertOrdered(loseVote(script).storeVote(C, 2, C).grantVote(B, C), "two-candidates");
+  }
+
+  private static Script loseVoteWithoutALog() {
+    return loseVote(
+        createCluster(ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES))
+            .emitEvent(A, new Event.ConfigurationApplied(1, ABC)));
+  }
+
+  @Test
+  void keepsALostVoteAfterAnAcknowledgementOfAnOldEntry() {
+    Script script = loseVoteWithoutALog().acknowledgeIndex(C, A, 1);
+    assertOrdered(script.storeVote(C, 2, C).grantVote(B, C), "two-candidates");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void judgesTheLeadersOwnVoteWithoutALog(boolean ownVoteNeeded) {
+    Script script =
+        loseVote(
+            new Script(
+                ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES),
+                new Configuration(0b11111, 0, 0),
+                5));
+    script.storeVote(B, 2, B).grantVote(C, B).grantVote(Script.D, B);
+    (ownVoteNeeded ? script : script.grantVote(Script.E, B))
+        .becomeLeader(B)
+        .emitEvent(B, new Event.ConfigurationApplied(1, script.initial));
+    assertOrdered(script, ownVoteNeeded ? "two-candidates" : PASS);
   }
 }

@@ -3,6 +3,7 @@ package io.crashpoint.model.outcome;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
@@ -78,6 +79,22 @@ final class AppliedHistory {
   /** Returns the configuration that the entry at {@code index} is known to hold, or null. */
   @Nullable Configuration findConfigurationEntry(long index) {
     return formattedSnapshotIndexes.contains(index) ? null : configurations.get(index);
+  }
+
+  /** Returns a saved index through which {@code state} has adopted every configuration. */
+  long findConfigurationIndex(RecoveredState state, boolean effectiveOnAppend) {
+    long index = state.snapshot() == null ? 0 : state.snapshot().index();
+    for (LogEntry entry : state.entries()) {
+      Configuration applied = findConfigurationEntry(entry.index());
+      if (entry.index() > index
+          && applied != null
+          && applied.equals(entry.configuration())
+          && (effectiveOnAppend
+              || !getConfiguration(index).getValue().equals(state.configuration()))) {
+        index = entry.index();
+      }
+    }
+    return index;
   }
 
   /** Returns whether {@code event} applies one new command to the newest state. */

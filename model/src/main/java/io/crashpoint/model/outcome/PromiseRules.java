@@ -3,6 +3,7 @@ package io.crashpoint.model.outcome;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.AppointmentRules;
+import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Acknowledgement;
@@ -10,10 +11,12 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Quorums;
 import io.crashpoint.model.state.Vote;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Invariant: a node votes for one candidate in a term, and only after its recovery. Each vote and
@@ -26,11 +29,14 @@ final class PromiseRules {
   /** For each term, the highest index that a message of that term acknowledged. */
   private final Map<Long, Long> acknowledgedIndexesByTerm = new HashMap<>();
 
-  /** For each term and candidate, the lowest index that the candidate had applied at a request. */
-  private final Map<Vote, Long> appliedIndexesByCampaign = new HashMap<>();
+  /** For each term and candidate, the lowest {@link #getConfigurationIndex} at a request. */
+  private final Map<Vote, Long> configurationIndexesByCampaign = new HashMap<>();
 
   /** The nodes since whose disk loss no further entry was acknowledged, so none can be saved. */
   private long nodesBoundByLostVotes;
+
+  /** The saved index at the first of those losses; an entry that is created later lies above it. */
+  private long savedIndexAtLoss;
 
   PromiseRules(Model model, AppliedHistory history) {
     this.model = model;
@@ -38,6 +44,9 @@ final class PromiseRules {
   }
 
   void recordDiskLoss(NodeState node) {
+    if (nodesBoundByLostVotes == 0) {
+      savedIndexAtLoss = history.getSavedIndex();
+    }
     nodesBoundByLostVotes |= NodeSet.createSingleton(node.id);
   }
 
@@ -45,14 +54,15 @@ final class PromiseRules {
     if (AcknowledgementRules.isAcknowledgement(message)
         && message.index() > acknowledgedIndexesByTerm.getOrDefault(message.term(), 0L)) {
       acknowledgedIndexesByTerm.put(message.term(), message.index());
-      nodesBoundByLostVotes = 0;
+      if (message.index() > savedIndexAtLoss) {
+        nodesBoundByLostVotes = 0;
+      }
     }
     switch (message.kind()) {
       case VOTE_REQUEST -> {
         LifecycleRules.requireRecovered(model, node, "campaigned");
         Vote ownVote = new Vote(message.term(), node.id);
-        appliedIndexesByCampaign.merge(
-            ownVote, Math.max(node.apply.index, node.apply.progressIndex), Math::min);
+        configurationIndexesByCampaign.merge(ownVote, getConfigurationIndex(node), Math::min);
         if (model.profile.durableVoteRequests()) {
           castVote(node, ownVote);
         }
@@ -77,10 +87,15 @@ final class PromiseRules {
   }
 
   /** A later leader may replace every acknowledged entry that was not saved before its term. */
-  void recordReceived(NodeState node, Message message) {
+  void recordReceived(NodeState node, int sender, Message message) {
     node.apply.installing |= message.kind() == Message.Kind.SNAPSHOT_CHUNK;
     switch (message.kind()) {
-      case PRE_VOTE_REQUEST, PRE_VOTE_RESPONSE, VOTE_REQUEST, VOTE_RESPONSE -> {}
+      case PRE_VOTE_REQUEST, PRE_VOTE_RESPONSE, VOTE_REQUEST -> {}
+      case VOTE_RESPONSE -> {
+        if (message.success()) {
+          ElectionRules.recordGrant(model, node, sender, message.term());
+        }
+      }
       default -> {
         node.vote.leaderMessageTerm = Math.max(node.vote.leaderMessageTerm, message.term());
         releaseUnsaved(node);
@@ -104,11 +119,42 @@ final class PromiseRules {
   /** In a candidate's voter set of two, votes after a lost disk are judged by their outcome. */
   private boolean mustAbstain(NodeState node, Vote vote) {
     return NodeSet.contains(nodesBoundByLostVotes, node.id)
-        && history
-            .getConfigurationsSince(appliedIndexesByCampaign.getOrDefault(vote, 0L))
-            .values()
-            .stream()
+        && listCandidateConfigurations(vote)
             .noneMatch(voters -> NodeSet.contains(Quorums.getPairedVoters(voters), node.id));
+  }
+
+  private Stream<Configuration> listCandidateConfigurations(Vote vote) {
+    long index = configurationIndexesByCampaign.getOrDefault(vote, 0L);
+    return history.getConfigurationsSince(index).values().stream();
+  }
+
+  /** Returns a saved index whose configuration is the oldest that {@code node} can have. */
+  private long getConfigurationIndex(NodeState node) {
+    long appliedIndex = Math.max(node.apply.index, node.apply.progressIndex);
+    long acknowledgedIndex =
+        model.isEffectiveOnAppend() ? getSavedPart(history, node.promises.acknowledgement) : 0;
+    return Math.max(node.apply.configurationIndex, Math.max(appliedIndex, acknowledgedIndex));
+  }
+
+  /**
+   * Rejects a leader of {@code term} that voted for a peer on a lost disk and needs its own vote.
+   * An acknowledged entry that no node has applied may hold voters with which it does not.
+   */
+  void checkOwnVote(NodeState node, long term) {
+    Vote vote = new Vote(term, node.id);
+    Integer lost = node.disk.lostVotes.get(term);
+    long otherVotes = node.vote.grants & ~NodeSet.createSingleton(node.id);
+    if (lost != null
+        && !model.isLeaderAppointed()
+        && node.vote.grantTerm == term
+        && mustAbstain(node, vote)
+        && acknowledgedIndexesByTerm.values().stream()
+            .allMatch(index -> index <= history.getSavedIndex())
+        && listCandidateConfigurations(vote)
+            .noneMatch(voters -> Quorums.isMajority(voters, otherVotes))) {
+      model.rejectEvent(
+          node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(lost, vote));
+    }
   }
 
   private void recordAcknowledgement(NodeState node, int receiver, Message message) {

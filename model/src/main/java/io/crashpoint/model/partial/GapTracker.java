@@ -84,6 +84,7 @@ public final class GapTracker {
       node.gap.owedBeforeGap = null;
     }
     node.gap.captures.clearCaptures();
+    node.gap.receivedIdsByCallId.clear();
     node.gap.claimedCommitIndex = 0;
     node.gap.horizon = null;
     node.gap.expiredHorizon = model.history.root;
@@ -96,6 +97,9 @@ public final class GapTracker {
 
   /** Runs before the rules check {@code event}, and restores the facts that it shows. */
   public static void prepareEvent(Model model, NodeState node, Event event) {
+    if (!model.ordered) {
+      HiddenQuorumRules.checkEvent(model, node, event);
+    }
     if (event instanceof Event.Recovered recovered) {
       if (node.gap.boundsBeforeGap != null) {
         // An incarnation recovers once, so the gap hid no step of a serving node.
@@ -124,6 +128,10 @@ public final class GapTracker {
 
   /** Runs after the rules have accepted {@code event}. */
   public static void recordEvent(Model model, NodeState node, Event event) {
+    if (!model.ordered) {
+      HiddenQuorumRules.recordLeadership(node);
+      CausalReadRules.checkEvent(model, node, event);
+    }
     if (event instanceof Event.MessageSent sent) {
       recordSent(model, node, sent);
     } else if (event instanceof Event.MessageReceived received) {
@@ -164,6 +172,7 @@ public final class GapTracker {
     if (!model.complete && node.disk.everReplaced) {
       DiskOriginRules.checkGrant(model, node, sent);
     }
+    HiddenTruncationRules.recordSent(model, node, sent);
     GapExpiryRules.recordSent(model, node, sent);
     LostTailRules.checkSent(model, node, sent);
   }

@@ -1,11 +1,13 @@
 package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.Objects;
@@ -23,6 +25,26 @@ final class HiddenTruncationRules {
     if (node.log.tip != null) {
       node.gap.owedBeforeGap = node.promises.owed;
       node.gap.termBeforeGap = node.term;
+    }
+  }
+
+  /** An acknowledgement shows an entry of the log although a gap hides the log's end. */
+  static void recordSent(Model model, NodeState node, Event.MessageSent sent) {
+    Message message = sent.message();
+    if (node.log.tip != null
+        || !AcknowledgementRules.isAcknowledgement(message)
+        || message.index() <= 0) {
+      return;
+    }
+    Term term = model.history.getTerm(message.term());
+    Entry entry =
+        term.leader == sent.receiver()
+            ? AcknowledgementRules.findAcknowledged(model, term, message)
+            : null;
+    Entry owed = node.gap.owedBeforeGap;
+    if (entry != null && (owed == null || owed.isPrefixOf(entry))) {
+      node.gap.owedBeforeGap = entry;
+      node.gap.termBeforeGap = message.term();
     }
   }
 
@@ -59,7 +81,7 @@ final class HiddenTruncationRules {
               + tip
               + ", but owed "
               + owed
-              + " before a gap, and the trace shows no leader whose log lacks "
+              + " beside a gap, and the trace shows no leader whose log lacks "
               + removed);
     }
   }

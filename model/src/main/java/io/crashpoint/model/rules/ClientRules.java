@@ -1,6 +1,7 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.state.AnsweredRead;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -130,28 +131,35 @@ public final class ClientRules {
       Model model, NodeState node, Event.ReadAnswered read, boolean saved) {
     StateDigest state = read.state();
     Long bound = node.apply.readBounds.remove(read.callId());
+    var answered = new AnsweredRead(node.id, node.incarnation, node.sequence, state);
     if (!saved) {
-      rejectRead(model, node, "state-not-saved", state, "a saved state");
+      rejectRead(model, answered, "state-not-saved", "a saved state");
     } else if (bound != null && state.lastCommandIndex() < bound) {
-      rejectRead(
-          model,
-          node,
-          COMPLETED_OPERATION_MISSING,
-          state,
-          "a state that includes the command at index " + bound);
+      rejectStaleRead(model, answered, bound);
     }
     revealIndex(model, node, state.lastCommandIndex());
   }
 
-  private static void rejectRead(
-      Model model, NodeState node, String cause, StateDigest state, String expected) {
-    String actual = StateMachineRules.formatState(state);
+  /** Rejects {@code read}, which was called after a reply had revealed {@code revealedIndex}. */
+  public static void rejectStaleRead(Model model, AnsweredRead read, long revealedIndex) {
+    rejectRead(
+        model,
+        read,
+        COMPLETED_OPERATION_MISSING,
+        "a state that includes the command at index " + revealedIndex);
+  }
+
+  private static void rejectRead(Model model, AnsweredRead read, String cause, String expected) {
+    String actual = StateMachineRules.formatState(read.state());
     model.rejectEvent(
-        node,
         new Defect(
-            Rule.STALE_READ, cause, "answered a read from " + actual + "; expected " + expected),
-        Comparison.createIncorrect(expected, actual),
-        Comparison.UNKNOWN);
+                Rule.STALE_READ, cause, "answered a read from " + actual + "; expected " + expected)
+            .createViolation(
+                read.node(),
+                read.incarnation(),
+                read.sequence(),
+                Comparison.createIncorrect(expected, actual),
+                Comparison.UNKNOWN));
   }
 
   private static void revealIndex(Model model, NodeState node, long index) {

@@ -152,7 +152,7 @@ public final class MembershipRules {
   }
 
   /** Returns the last entry that the node may have applied, or null if unknown. */
-  private static @Nullable Entry findLastApplicable(NodeState node) {
+  static @Nullable Entry findLastApplicable(NodeState node) {
 
     return node.log.commitKnown && !node.gap.votersMayExceedCommit ? node.log.commit : node.log.tip;
   }
@@ -168,7 +168,8 @@ public final class MembershipRules {
         : last.membership.listConfigurationsSince(getAppliedIndex(node));
   }
 
-  private static long getAppliedIndex(NodeState node) {
+  /** Returns an index through which {@code node} has applied every configuration. */
+  public static long getAppliedIndex(NodeState node) {
     return Math.max(node.log.adoptedSnapshot.index, node.apply.configurationIndex);
   }
 
@@ -200,7 +201,10 @@ public final class MembershipRules {
     Configuration actual = node.configuration;
     Entry tip = node.log.tip;
     Entry last = model.isEffectiveOnAppend() ? tip : findLastApplicable(node);
-    if (tip == null || last == null || last.membership == null) {
+    if (tip == null || last == null) {
+      return;
+    } else if (last.membership == null) {
+      adoptConfiguration(model, node, tip);
       return;
     }
     Membership expected = last.membership;
@@ -251,6 +255,19 @@ public final class MembershipRules {
                 + expected.configuration()),
         Comparison.createCorrect("history through " + tip),
         Comparison.createIncorrect(expected.configuration(), actual));
+  }
+
+  /** Where no log gives the configuration at {@code tip}, all others must agree with this claim. */
+  private static void adoptConfiguration(Model model, NodeState node, Entry tip) {
+    Configuration claimed = node.configuration;
+    if (!model.ordered
+        && model.isEffectiveOnAppend()
+        && node.log.install == null
+        && claimed != null
+        && !claimed.equals(Configuration.EMPTY)) {
+      model.history.recordSnapshot(tip, claimed);
+      tip.membership = tip.snapshotMembership;
+    }
   }
 
   /**

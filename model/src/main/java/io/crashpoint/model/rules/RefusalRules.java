@@ -8,10 +8,13 @@ import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +49,11 @@ public final class RefusalRules {
   /** By hash, the violations that a call later in an unordered trace would disprove. */
   private final Map<Long, Violation> suspectedViolations = new TreeMap<>();
 
+  /** The ids of the recorded messages that may forward a command. */
+  private final Set<Long> sentForwardIds = new HashSet<>();
+
+  private final Set<Long> receivedForwardIds = new HashSet<>();
+
   /** The refusal and the apply may come in either order. */
   public void checkEvent(Model model, NodeState node, Event event) {
     if (event instanceof Event.Applied applied) {
@@ -69,6 +77,12 @@ public final class RefusalRules {
   private void recordOrigin(NodeState node, Event event) {
     if (event instanceof Event.WriteAcknowledged write) {
       getCalls(write.commandHash()).acknowledgement = write;
+    } else if (event instanceof Event.MessageSent sent
+        && sent.message().kind() == Message.Kind.OTHER) {
+      sentForwardIds.add(sent.messageId());
+    } else if (event instanceof Event.MessageReceived received
+        && received.message().kind() == Message.Kind.OTHER) {
+      receivedForwardIds.add(received.messageId());
     } else if (event instanceof Event.EntryAppended appended
         && node.leadership != null
         && !node.gap.seen
@@ -83,13 +97,15 @@ public final class RefusalRules {
    */
   public List<Violation> finishTrace(Model model, boolean hasGaps) {
     List<Violation> violations = new ArrayList<>();
+    // A receipt without its send shows that events follow the end of the sender's file.
+    boolean mayLackCalls = hasGaps || !sentForwardIds.containsAll(receivedForwardIds);
     suspectedViolations.forEach(
         (commandHash, violation) -> {
           Calls calls = getCalls(commandHash);
           if (!calls.isRefused()) {
             return;
           }
-          if (!hasGaps
+          if (!mayLackCalls
               || (calls.entryOfRecordedCall != null && calls.entryOfRecordedCall.isSaved())) {
             violations.add(violation);
           } else {

@@ -20,11 +20,18 @@ public final class Entry {
   /** The newest configuration at or before this entry. */
   public @Nullable Membership membership;
 
+  /** Without a {@link #membership}: that of the last ancestor which has one, if derived. */
+  public @Nullable Membership lastKnownMembership;
+
+  /** The number of entries of unknown content after that ancestor, through this one. */
+  public long hiddenEntryCount;
+
   /** The state machine after every command through this entry. */
   public @Nullable StateDigest state;
 
   /**
-   * What the first snapshot at this entry claims; it stands in for an unknown {@link #membership}.
+   * What the first snapshot or node at this entry claims; it stands in for an unknown {@link
+   * #membership}.
    */
   public @Nullable Membership snapshotMembership;
 
@@ -120,6 +127,17 @@ public final class Entry {
               : new StateDigest(
                   index, Digests.extendState(parent.state.digest(), commandHash), true);
     }
+  }
+
+  /** Derives {@link #lastKnownMembership}; no entry between {@code ancestor} and this is known. */
+  void countHiddenEntries(Entry ancestor) {
+    boolean known = ancestor.membership != null;
+    lastKnownMembership = known ? ancestor.membership : ancestor.lastKnownMembership;
+    hiddenEntryCount =
+        (known ? 0 : ancestor.hiddenEntryCount)
+            + index
+            - ancestor.index
+            - (content == null ? 0 : 1);
   }
 
   public static String formatPosition(long index, long term) {

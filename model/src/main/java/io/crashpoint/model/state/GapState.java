@@ -3,6 +3,9 @@ package io.crashpoint.model.state;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the gaps in a node's trace may hide, and the facts that are kept only to bound them. */
@@ -13,7 +16,10 @@ public final class GapState {
   /** What the node owes if a disk of unknown origin is its own; null after the next recovery. */
   public @Nullable Promises promisesIfRetained;
 
-  /** What the node owed before the gaps that hide its log; null once a change of it is observed. */
+  /**
+   * What the node owed before the gaps that hide its log, or has acknowledged since; null once a
+   * change of it is observed.
+   */
   public @Nullable Entry owedBeforeGap;
 
   /** The node's term when {@link #owedBeforeGap} was set. */
@@ -62,6 +68,12 @@ public final class GapState {
   /** For each peer, the highest vote that a message received from it promises. */
   public final @Nullable Vote[] receivedVotes = new Vote[NodeSet.MAX_NODE_COUNT];
 
+  /** By sender, the id of the last message that the node received. */
+  public final Map<Integer, Long> lastReceivedIds = new HashMap<>();
+
+  /** For each pending read, the values of {@link #lastReceivedIds} at its call. */
+  public final Map<Long, List<Long>> receivedIdsByCallId = new HashMap<>();
+
   /** A gap may hide votes for this node in terms up to this one. */
   public long hiddenGrantTerm;
 
@@ -82,6 +94,11 @@ public final class GapState {
 
   /** Whether an event is missing since {@link #verifiedConfiguration} was set. */
   public boolean eventMissingSinceVerified;
+
+  /** Whether a quorum of the node is undecided because no node recorded an entry before it. */
+  public boolean quorumUndecided;
+
+  public final QuorumEvidence quorum = new QuorumEvidence();
 
   GapState(Entry root) {
     tipBeforeGap = root;

@@ -5,10 +5,12 @@ import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +46,9 @@ public final class History {
   /** For some acknowledgements, the last entry of the leader when it received them. */
   public final Map<Long, Entry> leaderTipsByMessageId = new HashMap<>();
 
+  /** By message id, the read with the oldest state that was called after the message arrived. */
+  public final Map<Long, AnsweredRead> readsByMessageId = new HashMap<>();
+
   /** The entries that single missing events appended, by node, incarnation and sequence. */
   public final Map<List<Long>, Entry> hiddenAppendsByPosition = new HashMap<>();
 
@@ -51,6 +56,7 @@ public final class History {
   private final NavigableMap<Long, Term> savedTerms = new TreeMap<>();
   private final Map<Long, List<Entry>> entriesByVoters = new HashMap<>();
   private final NavigableMap<Long, Term> committingTerms = new TreeMap<>();
+  private final NavigableMap<Long, Set<Configuration>> configurationsByIndex = new TreeMap<>();
   private Term recentTerm = new Term(0);
 
   /** The number of times that an entry became known as saved or as committed in a term. */
@@ -121,6 +127,17 @@ public final class History {
         .orElse(-1);
   }
 
+  /** Returns whether any known configuration, saved or not, has {@code voters}. */
+  public boolean hasVoterSet(long voters) {
+    return entriesByVoters.containsKey(voters);
+  }
+
+  /** Returns the known configurations of all branches at the first index above {@code index}. */
+  public Set<Configuration> getNextConfigurations(long index) {
+    Map.Entry<Long, Set<Configuration>> next = configurationsByIndex.higherEntry(index);
+    return next == null ? Set.of() : next.getValue();
+  }
+
   public Term getTerm(long number) {
     if (recentTerm.number != number) {
       recentTerm = terms.computeIfAbsent(number, Term::new);
@@ -177,6 +194,9 @@ public final class History {
       entriesByVoters
           .computeIfAbsent(configuration.voters(), voters -> new ArrayList<>())
           .add(entry);
+      configurationsByIndex
+          .computeIfAbsent(entry.index, index -> new HashSet<>())
+          .add(configuration);
       pairedNodes |= Quorums.getPairedVoters(configuration);
     }
   }
@@ -293,8 +313,15 @@ public final class History {
       term.entries.listEntriesFrom(1).forEach(this::propagateSnapshotToAncestors);
     }
     for (Term term : terms.values()) {
+      Entry ancestor = Objects.requireNonNullElse(term.base, getCommittedThrough(term.number - 1));
       for (Entry entry : term.entries.listEntriesFrom(1)) {
         entry.deriveFrom(entry.findAncestor(entry.index - 1));
+        entry.countHiddenEntries(ancestor);
+        if (entry.content == null && entry.index < firstCreatedIndex) {
+          // Formatting may write any voters in one entry, for which a leader needs two.
+          entry.hiddenEntryCount++;
+        }
+        ancestor = entry;
       }
       if (term.savedIndex >= 0) {
         savedTermsByFirstIndex.put(term.firstIndex, term);

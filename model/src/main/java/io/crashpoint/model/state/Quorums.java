@@ -1,6 +1,10 @@
 package io.crashpoint.model.state;
 
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.NodeSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Quorum arithmetic on node sets. */
 public final class Quorums {
@@ -35,5 +39,18 @@ public final class Quorums {
     return configuration.outgoingVoters() == 0
         && voterCount >= 4
         && 2 * Long.bitCount(configuration.voters() & nodes) == voterCount;
+  }
+
+  /**
+   * Returns the configurations without outgoing voters that one change separates from {@code
+   * configuration}. The quorums of an adjacent joint one are quorums of {@code configuration} too.
+   */
+  public static List<Configuration> listAdjacentConfigurations(Configuration configuration) {
+    LongStream voterSets =
+        configuration.outgoingVoters() != 0
+            ? LongStream.of(configuration.voters(), configuration.outgoingVoters())
+            : IntStream.range(0, NodeSet.MAX_NODE_COUNT)
+                .mapToLong(node -> configuration.voters() ^ NodeSet.createSingleton(node));
+    return voterSets.mapToObj(voters -> new Configuration(voters, 0, 0)).toList();
   }
 }

@@ -54,6 +54,9 @@ public final class Term {
   public int leaderIncarnation;
   public long leaderSequence;
 
+  /** In an unordered trace: the last sequence number at which the leader is known to lead. */
+  public long lastLeaderSequence;
+
   /** The last entry that this term's leader is known to have committed. */
   public @Nullable Entry committed;
 

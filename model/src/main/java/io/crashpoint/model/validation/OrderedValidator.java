@@ -5,9 +5,12 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.rules.ClientRules;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.Promises;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -34,6 +37,16 @@ public final class OrderedValidator implements EventSink {
   private @Nullable Violation violationAfterImpliedCrash;
 
   private long nodesWithImpliedCrash;
+
+  /** Whether the unrecorded end of an incarnation may hold a leader's commit. */
+  private boolean tailMayCommit;
+
+  /**
+   * Whether a leader may have lacked what the node of {@link #violationAfterImpliedCrash} had
+   * acknowledged.
+   */
+  private boolean tailMayTruncate;
+
   private long nodesWithMissingSend;
   private boolean positionSkipped;
   private @Nullable Violation violationBeforeGap;
@@ -52,6 +65,7 @@ public final class OrderedValidator implements EventSink {
       positionSkipped |= incarnation != state.incarnation + 1 || sequence != 0;
       if (state.phase != NodeState.Phase.DOWN) {
         nodesWithImpliedCrash |= NodeSet.createSingleton(node);
+        tailMayCommit |= mayLeadWithoutSending(state);
         state.endIncarnation();
       }
     }
@@ -62,12 +76,38 @@ public final class OrderedValidator implements EventSink {
       nodesWithMissingSend |= NodeSet.createSingleton(received.sender());
     }
     boolean validBeforeEvent = !positionSkipped && validator.getFirstViolation() == null;
+    Promises promises = state.promises;
     validator.accept(node, incarnation, sequence, event);
+    Violation violation = validator.getFirstViolation();
     if (validBeforeEvent
+        && violation != null
         && event instanceof Event.Recovered
         && NodeSet.contains(nodesWithImpliedCrash, node)) {
-      violationAfterImpliedCrash = validator.getFirstViolation();
+      violationAfterImpliedCrash = violation;
+      tailMayTruncate =
+          validator.getHistory().terms.tailMap(promises.acknowledgedTerm).values().stream()
+              .anyMatch(term -> !term.isInLeaderLog(promises.acknowledged));
     }
+  }
+
+  private boolean mayLeadWithoutSending(NodeState node) {
+    return node.leadership != null
+        || node.promises.vote.candidate() == node.id
+        || !manifest.profile().durableVoteRequests()
+        || manifest.profile().leaderElection() == ProtocolProfile.LeaderElection.BY_COORDINATOR
+        || validator.getHistory().hasVoterSet(NodeSet.createSingleton(node.id));
+  }
+
+  /** Returns whether unrecorded events that no peer received can explain {@code violation}. */
+  private boolean mayTailExplain(Violation violation) {
+    if (validator.getClaimLevel() != ClaimLevel.LOG) {
+      return true;
+    }
+    return switch (violation.cause()) {
+      case "commit-not-saved", "snapshot-not-saved", "state-ahead-of-history" -> tailMayCommit;
+      case "acknowledged-entries-missing" -> tailMayTruncate;
+      default -> true;
+    };
   }
 
   /** Records that steps are missing before the next event. */
@@ -130,7 +170,9 @@ public final class OrderedValidator implements EventSink {
 
   /** Returns whether steps are missing, or seem to count only the recorded events. */
   public boolean mayLackEvents() {
-    return positionSkipped || hasUncountedTail() || violationAfterImpliedCrash != null;
+    return positionSkipped
+        || hasUncountedTail()
+        || (violationAfterImpliedCrash != null && mayTailExplain(violationAfterImpliedCrash));
   }
 
   /** Returns whether a peer received a message from the unrecorded end of an incarnation. */

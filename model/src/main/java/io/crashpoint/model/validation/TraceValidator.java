@@ -177,6 +177,10 @@ public final class TraceValidator implements EventSink {
     }
   }
 
+  History getHistory() {
+    return model.history;
+  }
+
   boolean isComplete() {
     return model.complete;
   }

@@ -1,0 +1,6 @@
+package io.crashpoint.model.state;
+
+import io.crashpoint.trace.StateDigest;
+
+/** A read, and the position of its reply. */
+public record AnsweredRead(int node, int incarnation, long sequence, StateDigest state) {}
