@@ -55,6 +55,7 @@ public final class GapTracker {
     } else if (node.phase == NodeState.Phase.SERVING) {
       node.gap.restart = null;
       HiddenTruncationRules.recordGap(node);
+      LeaderGapRules.recordGap(model, node);
     }
     node.forgetLog(model.history);
     node.configurationJustAppended = true;
@@ -119,9 +120,10 @@ public final class GapTracker {
     } else if (event instanceof Event.Committed committed) {
       LeaderGapRules.recordClaim(node, committed.index());
       if (!model.complete) {
+        LeaderGapRules.checkUncommittedUse(model, node, event);
         CommitOriginCheck.recordCommit(model, node, committed.index());
       }
-    } else if (!model.complete && node.leadership != null) {
+    } else if (!model.complete) {
       LeaderGapRules.checkUncommittedUse(model, node, event);
     }
   }
@@ -150,6 +152,7 @@ public final class GapTracker {
     LostTailRules.recordReceived(model, node, received);
     GapExpiryRules.recordReceived(model, node, received);
     Message message = received.message();
+    node.gap.termlessMessageReceived |= message.kind() == Message.Kind.OTHER && message.term() == 0;
     if (message.kind() == Message.Kind.APPEND_REQUEST || message.kind() == Message.Kind.HEARTBEAT) {
       HiddenVoteRules.recordElectionEnd(model, node, message.term());
     }

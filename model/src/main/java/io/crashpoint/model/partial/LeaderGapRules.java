@@ -45,10 +45,19 @@ final class LeaderGapRules {
   /**
    * Rejects a leader that treats an entry of its own term as saved before it commits that entry. No
    * gap of another node excuses it: until the leader hears of a later term, it can learn of no
-   * other commit.
+   * other commit. Rejects any other node that does so although no leader that it has heard of
+   * committed the entry.
    */
   static void checkUncommittedUse(Model model, NodeState node, Event event) {
-    if (event instanceof Event.WriteAcknowledged write) {
+    if (event instanceof Event.Committed committed && node.leadership == null) {
+      requireCommit(
+          model,
+          node,
+          committed.index(),
+          Rule.UNSAVED_ENTRY_COMMITTED,
+          "not-committed-by-leader",
+          "committed the entry");
+    } else if (event instanceof Event.WriteAcknowledged write) {
       requireCommit(
           model,
           node,
@@ -97,6 +106,37 @@ final class LeaderGapRules {
               + term.number
               + ", but it had committed only through "
               + node.log.commit);
+    } else if (term == null && !model.ordered && !mayHaveLearnedCommit(model, node, index)) {
+      model.rejectEvent(
+          node,
+          rule,
+          cause,
+          action + " at index " + index + ", which no leader that it had heard of committed");
+    }
+  }
+
+  private static boolean mayHaveLearnedCommit(Model model, NodeState node, long index) {
+    Entry entry = index > node.log.commit.index ? node.log.findEntry(index) : null;
+    if (entry == null || node.gap.termlessMessageReceived) {
+      return true;
+    }
+    long lastTerm =
+        Math.max(node.term, Math.max(node.vote.receivedTerm, node.vote.leaderMessageTerm));
+    Term term = entry.term;
+    while (term != null && term.finalCommitIndex < index) {
+      if (term.number >= lastTerm) {
+        return false;
+      }
+      term = model.history.terms.get(term.number + 1);
+    }
+    return true;
+  }
+
+  /** A leader that has stepped down may resume its term in a gap. */
+  static void recordGap(Model model, NodeState node) {
+    Term term = model.history.terms.get(node.term);
+    if (term != null && term.leader == node.id && term.leaderIncarnation == node.incarnation) {
+      term.clearFinalIndexes();
     }
   }
 

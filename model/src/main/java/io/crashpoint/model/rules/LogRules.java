@@ -45,7 +45,7 @@ public final class LogRules {
       return;
     }
     if (!model.complete) {
-      ElectionRules.checkImpliedElection(model, node, content.term());
+      ElectionRules.checkImpliedElection(model, node, content);
     } else if (model.history.findDefined(content.index(), content.term()) == null) {
       ElectionRules.checkEntryCreation(model, node, content);
     }

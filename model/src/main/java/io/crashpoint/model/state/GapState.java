@@ -68,6 +68,9 @@ public final class GapState {
   /** For each peer, the highest vote that a message received from it promises. */
   public final @Nullable Vote[] receivedVotes = new Vote[NodeSet.MAX_NODE_COUNT];
 
+  /** Whether the node received a message of kind {@code other} that names no term. */
+  public boolean termlessMessageReceived;
+
   /** By sender, the id of the last message that the node received. */
   public final Map<Integer, Long> lastReceivedIds = new HashMap<>();
 

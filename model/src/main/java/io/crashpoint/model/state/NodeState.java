@@ -77,6 +77,9 @@ public final class NodeState {
     if (leadership != null && log.commitKnown) {
       leadership.finalCommitIndex = log.commit.index;
     }
+    if (leadership != null && log.tip != null) {
+      leadership.finalLastIndex = log.tip.index;
+    }
     leadership = null;
   }
 
@@ -93,7 +96,7 @@ public final class NodeState {
     phase = phaseBeforeEnd;
     leadership = leadershipBeforeEnd;
     if (leadership != null) {
-      leadership.finalCommitIndex = Long.MAX_VALUE;
+      leadership.clearFinalIndexes();
     }
   }
 

@@ -63,8 +63,17 @@ public final class Term {
   /** The leader's commit index when its leadership ended; {@link Long#MAX_VALUE} if unknown. */
   public long finalCommitIndex = Long.MAX_VALUE;
 
+  /** The leader's last index at that time; {@link Long#MAX_VALUE} if unknown. */
+  public long finalLastIndex = Long.MAX_VALUE;
+
   public Term(long number) {
     this.number = number;
+  }
+
+  /** Records that the leadership may continue after its recorded end. */
+  public void clearFinalIndexes() {
+    finalCommitIndex = Long.MAX_VALUE;
+    finalLastIndex = Long.MAX_VALUE;
   }
 
   public void addVoter(int coordinator, int voter) {
