@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: none, as no test asserts a speed
+- Test: `ValidationWorkTest.allocatesLinearlyInIgnoredVoteRequests`
 
 ## Symptom
 

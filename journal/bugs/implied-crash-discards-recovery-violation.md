@@ -17,3 +17,6 @@ The violation counted as evidence of missing events, and the result without an o
 The discarded violation is an undecided reason. Reporting it as a violation would be a false alarm for a recorder that numbers
 only the events which it kept. The cost: a correct trace of such a recorder is inconclusive, unless a peer received a message from
 the lost tail.
+
+The violation stands where no such tail explains it: an unsaved commit if no node that may have led lost a tail, and a lost
+acknowledged entry if no later term has a log that may lack it.

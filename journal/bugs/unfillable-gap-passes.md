@@ -6,14 +6,14 @@
 
 ## Symptom
 
-A leader appends an entry, lacks one event, and commits. A quorum needs two events, yet the trace passes.
+A follower lacks one event, then acknowledges an entry and campaigns. Each needs its own notice of durability, yet the trace
+passes.
 
 ## Cause
 
-A gap makes the log's end unknown until the next append, whatever its length. Only special cases use the length.
+Each rule asks only whether a gap can hide what that rule needs, so one missing event can excuse two rules.
 
 ## Fix
 
-Partly fixed: old gaps expire, and hidden votes are counted. A violation right beside a gap can still pass. An exact answer needs
-a search of all fillings, which grows exponentially with the gap. Without `step`, a read cannot be compared with another node's
-reply at all.
+Partly fixed: old gaps expire, and the hidden events of elections and [commits](short-gap-excuses-commit.md) are counted. An exact
+answer needs a search of all fillings, which grows exponentially with the gap.
