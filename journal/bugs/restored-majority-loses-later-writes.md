@@ -20,6 +20,6 @@ A follower stops if an entry or snapshot of the current leader conflicts with it
 
 That check alone misses a reused term, which takes only one election after the backup.
 So the election of a trusted node that has not known a leader raises the term by a random amount between 2^20 and 2^21.
-A lagging untrusted node that wins first can still reuse a term. The manual says to empty every untrusted node.
+For an untrusted candidate, see [untrusted-candidate-reuses-term](untrusted-candidate-reuses-term.md).
 
 A first attempt raised the term at the start. The trusted nodes then had different terms, and `startElection` failed on the lower one.

@@ -1,4 +1,4 @@
-# A log that lost whole records goes unnoticed if the index is damaged too
+# A cut inside the last batch goes unnoticed if its index slot is damaged too
 
 - State: open
 - Found by: a code review
@@ -6,13 +6,16 @@
 
 ## Symptom
 
-The last of several segments is deleted, and `acknowledged-index` is damaged. The node starts, and an only voter loses acknowledged writes.
-By the code, the same holds for a segment that is cut between two records, and for a deleted index.
+The log is cut between two records of its last batch, and the newer slot of `acknowledged-index` is damaged.
+The node starts, and an only voter loses the rest of that batch.
 
 ## Cause
 
-The files equal those after a power loss that tore the index, or those of a release without the index. The node must start from both.
+The files equal those after a power loss that tore the slot of a shorter batch, from which the node must start.
 
 ## Fix
 
-None in this format. An index with two slots that are written in turn would stay readable after a torn write, so an unreadable one would prove damage.
+At first the index had one slot, and a loss of any length went unnoticed, also with a deleted index. Two slots that are written in turn fixed that
+(`LastBatchRecoveryTest.stopsOnShortenedLogAndDamagedSlot`, `stopsOnShortenedLogWithoutIntactSlot`). In exchange, damage to the older slot alone stops the node.
+
+The remaining case needs both slots synced before an acknowledgement, a third sync for each batch. That was not tried.

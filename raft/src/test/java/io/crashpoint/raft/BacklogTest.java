@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -84,6 +85,41 @@ class BacklogTest {
     admitted.forEach(cluster::awaitResult);
     cluster.awaitResult(leader.proposeCommand(request));
     cluster.awaitResult(leader.executeQuery(request));
+  }
+
+  @Test
+  void nodeLimitsPendingSnapshotRequests() throws IOException {
+    cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 1, 1);
+    cluster.getMember(A).snapshotDelayMillis = 100;
+    List<CompletableFuture<SnapshotMetadata>> admitted =
+        Stream.generate(cluster.getNode(A)::takeSnapshot).limit(1 << 16).toList();
+
+    CompletableFuture<SnapshotMetadata> rejected = cluster.getNode(A).takeSnapshot();
+
+    admitted.forEach(cluster::awaitResult);
+    assertThat(rejected).isCompletedExceptionally();
+    assertThat(cluster.awaitFailure(rejected)).isEqualTo(RaftException.Reason.REJECTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderWithBlockedStateMachineTransfersLeadership(boolean query) throws IOException {
+    cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3);
+    cluster.getMember(A).applyDelayMillis = 3000;
+    cluster.runFor(2000);
+    RaftNode leader = cluster.getNode(A);
+    CompletableFuture<byte[]> blocked =
+        query ? leader.executeQuery(new byte[0]) : leader.proposeCommand(new byte[] {'b'});
+
+    cluster.runFor(900);
+    assertThat(cluster.findLeader()).isEqualTo(A);
+    cluster.runFor(400);
+
+    assertThat(cluster.findLeader()).isIn(B, C);
+    cluster.writeText("c");
+    assertThat(blocked).isNotDone();
+    cluster.getMember(A).applyDelayMillis = 0;
+    cluster.awaitResult(blocked);
   }
 
   @Test

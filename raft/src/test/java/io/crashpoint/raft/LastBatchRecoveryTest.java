@@ -3,6 +3,7 @@ package io.crashpoint.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.raft.internal.storage.CorruptStorageException;
+import io.crashpoint.raft.internal.storage.LegacyDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Recovery tells damage to the last acknowledged batch from a torn write. */
 class LastBatchRecoveryTest {
   private static final int A = 0;
-  private static final RaftSettings SETTINGS =
+  static final int SECOND_SLOT_OFFSET = 4096;
+  static final RaftSettings SETTINGS =
       new RaftSettings(8 << 20, 7, 0, 0, 4, 2, 10, 100, 1000, true);
 
   private Path segment;
@@ -90,13 +92,44 @@ class LastBatchRecoveryTest {
     assertThat(cluster.startNode(A).failure).isInstanceOf(CorruptStorageException.class);
   }
 
-  @Test
-  void recoversFromTornIndex() throws IOException {
-    TestFiles.flipBit(indexFile, 10);
+  @ParameterizedTest
+  @ValueSource(ints = {10, SECOND_SLOT_OFFSET + 10})
+  void stopsOnShortenedLogAndDamagedSlot(int damagedOffset) throws IOException {
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), batchOffset));
+    TestFiles.flipBit(indexFile, damagedOffset);
+
+    assertThat(cluster.startNode(A).failure).hasMessageContaining("acknowledged index");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stopsOnShortenedLogWithoutIntactSlot(boolean deleted) throws IOException {
+    Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), batchOffset));
+    Files.write(indexFile, new byte[indexBeforeBatch.length]);
+    if (deleted) {
+      Files.delete(indexFile);
+    }
+
+    assertThat(cluster.startNode(A).failure).hasMessageContaining("acknowledged index is missing");
+    assertThat(cluster.startNode(A, StartMode.RESTORED).failure).isNull();
+    cluster.stopNode(A);
+    cluster.startNode(A, StartMode.TRUSTED);
+    cluster.awaitText(A, "a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void recoversFromTornIndex(int earlierBatchCount) throws IOException {
+    cluster.startNode(A);
+    cluster.writeText("c".repeat(1 + earlierBatchCount));
+    byte[] previousContent = Files.readAllBytes(indexFile);
+    cluster.writeText("d");
+    cluster.stopNode(A);
+    TestFiles.flipBit(indexFile, Arrays.mismatch(previousContent, Files.readAllBytes(indexFile)));
 
     cluster.startNode(A);
 
-    cluster.awaitText(A, "ab");
+    cluster.awaitText(A, "ab" + "c".repeat(1 + earlierBatchCount) + "d");
   }
 
   @Test
@@ -131,7 +164,7 @@ class LastBatchRecoveryTest {
     }
     String text = cluster.getMember(A).stateMachine.getText();
     cluster.stopNode(A);
-    Files.delete(indexFile);
+    LegacyDirectories.convertDirectory(cluster.getDirectory(A));
 
     cluster.startNode(A);
     cluster.stopNode(A);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.raft.internal.storage.CorruptStorageException;
+import io.crashpoint.raft.internal.storage.LegacyDirectories;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -68,7 +69,7 @@ class RecoveryTest {
 
   @Test
   void stopsOnDamageToLastBatchThatRecoveryRewrote() throws IOException {
-    Files.delete(dataDirectory.resolve("acknowledged-index"));
+    LegacyDirectories.convertDirectory(dataDirectory);
     cluster.startNode(0);
     cluster.stopNode(0);
     Path segment = getLastFile("log");

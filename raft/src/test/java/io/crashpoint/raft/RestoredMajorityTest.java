@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,54 @@ class RestoredMajorityTest {
   private static final List<Integer> MAJORITY = List.of(A, B);
 
   @TempDir Path directory;
+
+  /** The branch that the backups lack may have used each small term. */
+  @Test
+  void untrustedCandidateWinsNoReusableTerm() throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3)) {
+      cluster.setMessageFilter(
+          message -> message.senderId() == C || !(message.body() instanceof Message.VoteRequest));
+      MAJORITY.forEach(cluster::stopNode);
+      cluster.runFor(10);
+      MAJORITY.forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+
+      cluster.writeText("b");
+
+      assertThat(cluster.getMember(C).wonTerms).isNotEmpty().allMatch(term -> term > 1 << 20);
+    }
+  }
+
+  /**
+   * The procedure of the manual: the newest backup is needed for a quorum, however late it starts.
+   */
+  @Test
+  void bareTrustedMajorityKeepsNewestBackup() throws IOException {
+    List<Integer> voters = List.of(A, B, C);
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3)) {
+      TestFiles.copyTree(cluster.getDirectory(A), directory.resolve("backup-" + A));
+      cluster.stopNode(A);
+      cluster.startNode(A);
+      cluster.waitUntilConfirmed(A);
+      cluster.writeText("b");
+      cluster.awaitText(B, "ab");
+      TestFiles.copyTree(cluster.getDirectory(B), directory.resolve("backup-" + B));
+      voters.forEach(cluster::stopNode);
+      cluster.runFor(10);
+      TestFiles.deleteTree(cluster.getDirectory(C));
+      cluster.startNode(C);
+      for (int nodeId : MAJORITY) {
+        TestFiles.replaceTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+        cluster.startNode(nodeId, StartMode.TRUSTED);
+        cluster.runFor(1000);
+      }
+      voters.forEach(cluster::waitUntilConfirmed);
+
+      voters.forEach(cluster::stopNode);
+      voters.forEach(cluster::startNode);
+
+      voters.forEach(nodeId -> cluster.awaitText(nodeId, "ab"));
+    }
+  }
 
   /** With an election after the backup, the next term of the backup is in use on both branches. */
   @ParameterizedTest

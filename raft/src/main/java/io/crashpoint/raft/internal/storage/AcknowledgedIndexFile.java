@@ -8,36 +8,42 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The index through which the log is synced and may have been acknowledged. It tells damage to the
- * last batch from a torn write.
+ * last batch from a torn write. The file has two slots, each at the start of its own block:
  *
  * <pre>
  * magic, version, index, checksum
  * </pre>
  *
- * <p>The index is raised in place, and only while the log has no unsynced record. So a crash tears
- * this file or the log, and never both.
+ * <p>The index is raised in place, in alternating slots, and only while the log has no unsynced
+ * record. So a crash tears one slot or the log, and never more. An index that the other slot holds
+ * is not written, so the log always extends beyond the slot that a crash left intact.
  */
 final class AcknowledgedIndexFile {
   /** There is no file, as in a directory of a release before 0.4.0. */
   static final long ABSENT = -1;
 
-  /** The file is torn or damaged. */
+  /** A slot is torn or damaged. */
   static final long UNREADABLE = -2;
 
   private static final String FILE_NAME = "acknowledged-index";
   private static final int MAGIC = 0x43504149;
   private static final int VERSION = 1;
-  private static final int FILE_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int SLOT_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int BLOCK_BYTES = 4096;
+  private static final int FILE_BYTES = BLOCK_BYTES + SLOT_BYTES;
 
   private final StorageFiles files;
   private final TaskQueue queue;
   private final Path directory;
   private final Path path;
-  private boolean present;
+  private long intactIndex = ABSENT;
+  private boolean slotsEqual;
+  private int nextSlotOffset;
   private @Nullable FileChannel channel;
 
   AcknowledgedIndexFile(StorageFiles files, TaskQueue queue, Path directory) {
@@ -49,17 +55,35 @@ final class AcknowledgedIndexFile {
 
   /** Returns the saved index, {@link #ABSENT} or {@link #UNREADABLE}. */
   long readIndex() throws IOException {
-    present = StorageFiles.listFiles(directory, FILE_NAME).contains(path);
-    if (!present) {
+    if (!StorageFiles.listFiles(directory, FILE_NAME).contains(path)) {
       return ABSENT;
     }
     byte[] bytes = Files.readAllBytes(path);
+    long firstIndex = decodeSlot(bytes, 0);
+    long secondIndex = decodeSlot(bytes, BLOCK_BYTES);
+    intactIndex = Math.max(firstIndex, secondIndex);
+    slotsEqual = firstIndex == secondIndex;
+    long newestIndex = Math.min(firstIndex, secondIndex) == UNREADABLE ? UNREADABLE : intactIndex;
+    // The sync of the newest slot may have failed, so only the other one is certainly on disk.
+    nextSlotOffset = firstIndex == newestIndex ? 0 : BLOCK_BYTES;
+    return newestIndex;
+  }
+
+  /**
+   * Returns the highest index in an intact slot, or else {@link #ABSENT} or {@link #UNREADABLE}.
+   */
+  long getIntactIndex() {
+    return intactIndex;
+  }
+
+  private long decodeSlot(byte[] fileBytes, int offset) throws CorruptStorageException {
+    if (fileBytes.length != FILE_BYTES) {
+      return UNREADABLE;
+    }
+    byte[] bytes = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int checksumOffset = FILE_BYTES - Integer.BYTES;
-    // A write in place would not repair a file of another size.
-    present = bytes.length == FILE_BYTES;
-    if (!present
-        || buffer.getInt(checksumOffset) != Encoding.computeChecksum(bytes, 0, checksumOffset)) {
+    int checksumOffset = SLOT_BYTES - Integer.BYTES;
+    if (buffer.getInt(checksumOffset) != Encoding.computeChecksum(bytes, 0, checksumOffset)) {
       return UNREADABLE;
     }
     try {
@@ -72,11 +96,14 @@ final class AcknowledgedIndexFile {
 
   /** Makes {@code index} durable before the running job continues. */
   void saveIndex(long index) throws IOException {
-    if (present) {
-      StorageFiles.writeFully(getChannel(), encodeIndex(index), 0);
-      queue.insertSteps(this::syncContent);
-    } else {
+    if (intactIndex < 0 || index < intactIndex) {
       replaceIndex(index);
+    } else if (index > intactIndex || !slotsEqual) {
+      StorageFiles.writeFully(getChannel(), encodeIndex(index), nextSlotOffset);
+      intactIndex = index;
+      slotsEqual = false;
+      nextSlotOffset = BLOCK_BYTES - nextSlotOffset;
+      queue.insertSteps(this::syncContent);
     }
   }
 
@@ -87,9 +114,12 @@ final class AcknowledgedIndexFile {
   void replaceIndex(long index) throws IOException {
     files.closeChannel(channel);
     channel = null;
-    present = true;
+    intactIndex = index;
+    slotsEqual = true;
+    nextSlotOffset = 0;
     TemporaryFile file = new TemporaryFile(files, path);
-    file.appendBytes(encodeIndex(index));
+    ByteBuffer content = ByteBuffer.allocate(FILE_BYTES).put(encodeIndex(index));
+    file.appendBytes(content.position(BLOCK_BYTES).put(encodeIndex(index)).flip());
     queue.insertSteps(
         file::syncContent, file::renameToTarget, () -> StorageFiles.syncDirectory(directory));
   }
