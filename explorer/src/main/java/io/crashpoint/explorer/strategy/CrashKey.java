@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.RecoveryObligation;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.scenario.step.FaultKind;
 
 /** All that the recovery after a crash, and its check, depend on. */

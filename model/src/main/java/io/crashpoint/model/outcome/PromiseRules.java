@@ -1,16 +1,16 @@
 package io.crashpoint.model.outcome;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.claim.Acknowledgement;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.VoteRules;
-import io.crashpoint.model.state.Acknowledgement;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Quorums;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;

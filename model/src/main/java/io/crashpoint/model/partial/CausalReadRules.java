@@ -1,7 +1,7 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.claim.AnsweredRead;
 import io.crashpoint.model.rules.ClientRules;
-import io.crashpoint.model.state.AnsweredRead;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Event;

@@ -1,6 +1,7 @@
 package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.claim.UnverifiedCommit;
 import io.crashpoint.model.rules.CommitRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
@@ -8,7 +9,6 @@ import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
-import io.crashpoint.model.state.UnverifiedCommit;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;

@@ -1,12 +1,12 @@
 package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.model.state.VoteState;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;

@@ -1,12 +1,12 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.state.GapState;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
 import io.crashpoint.model.state.Restart;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;

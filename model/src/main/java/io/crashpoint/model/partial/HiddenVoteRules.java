@@ -1,9 +1,9 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.NodeSet;
 
 /**

@@ -1,6 +1,7 @@
 package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.RecoveryRules;
 import io.crashpoint.model.rules.VoteRules;
@@ -12,7 +13,6 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.state.Restart;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;

@@ -1,14 +1,14 @@
 package io.crashpoint.model.partial;
 
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.claim.UnverifiedVote;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.RecoveryRules;
 import io.crashpoint.model.rules.VoteRules;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
-import io.crashpoint.model.state.UnverifiedVote;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.LogEntry;

@@ -1,11 +1,11 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Term;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import org.jspecify.annotations.Nullable;

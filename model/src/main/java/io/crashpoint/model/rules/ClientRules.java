@@ -1,7 +1,7 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
-import io.crashpoint.model.state.AnsweredRead;
+import io.crashpoint.model.claim.AnsweredRead;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;

@@ -1,6 +1,7 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Membership;
 import io.crashpoint.model.state.Model;
@@ -8,7 +9,6 @@ import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
 import io.crashpoint.model.state.Quorums;
 import io.crashpoint.model.state.Term;
-import io.crashpoint.model.state.Vote;
 import io.crashpoint.model.state.VoteState;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;

@@ -1,5 +1,6 @@
 package io.crashpoint.model.state;
 
+import io.crashpoint.model.claim.Vote;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;

@@ -1,5 +1,6 @@
 package io.crashpoint.model.state;
 
+import io.crashpoint.model.claim.AnsweredRead;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;

@@ -2,6 +2,8 @@ package io.crashpoint.model.state;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.claim.UnverifiedCommit;
+import io.crashpoint.model.claim.UnverifiedVote;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;

@@ -1,5 +1,7 @@
 package io.crashpoint.model.state;
 
+import io.crashpoint.model.claim.Acknowledgement;
+import io.crashpoint.model.claim.Vote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -2,13 +2,13 @@ package io.crashpoint.model.validation;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.claim.UnverifiedCommit;
+import io.crashpoint.model.claim.UnverifiedVote;
 import io.crashpoint.model.partial.CommitOriginCheck;
 import io.crashpoint.model.partial.SendRestorer;
 import io.crashpoint.model.partial.VoteOriginCheck;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
-import io.crashpoint.model.state.UnverifiedCommit;
-import io.crashpoint.model.state.UnverifiedVote;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;

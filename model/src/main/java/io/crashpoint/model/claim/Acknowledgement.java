@@ -1,4 +1,4 @@
-package io.crashpoint.model.state;
+package io.crashpoint.model.claim;
 
 /**
  * What a node owes when its log is not reported.

@@ -1,4 +1,4 @@
-package io.crashpoint.model.state;
+package io.crashpoint.model.claim;
 
 import io.crashpoint.model.Violation;
 
