@@ -137,7 +137,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A hash collision after the end of a file was a violation](forwarded-collision-false-alarm.md) | fixed | `HashCollisionTest.leavesARefusalUndecidedIfAForwardedCallFollowsTheEndOfAFile` |
 | [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
 | [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
-| [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.bareTrustedMajorityKeepsNewestBackup`, which follows the corrected procedure |
+| [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
 | [A file that grew while it was read was reported as damaged](growing-file-reported-as-damaged.md) | fixed | `TraceReadingTest.stopsAtTheFirstEndOfAGrowingFile` |
@@ -273,7 +273,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The seed of an error lacked its probe's second crash](seed-of-failed-probe-passes.md) | fixed | `ProbeEnvironmentTest.seedOfAnErrorIncludesTheSecondCrashOfItsProbe` |
 | [A node that started from a peer's data hid unsafe voter changes](seeded-node-hides-unsafe-voter-change.md) | fixed | `TraceStartTest.checksTheEntriesThatANewNodeCopiedFromAPeer` |
 | [Without `preVote`, a voter that could not receive prevented every election](send-only-voter-blocks-elections.md) | fixed | `ElectionAvailabilityTest.voterThatCannotReceiveRaisesItsTermOnceWithoutPreVote` |
-| [The manual let restored voters be trusted one at a time](separately-trusted-copies-become-lost.md) | fixed | `RestoredMajorityTest.bareTrustedMajorityKeepsNewestBackup`, which follows the corrected procedure |
+| [Restored voters that were trusted one at a time became lost](separately-trusted-copies-become-lost.md) | fixed | `RestoredMajorityTest.separatelyTrustedBackupsServeAfterNormalStart` |
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
 | [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
@@ -284,6 +284,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A slow install of a one-chunk snapshot repeats while writes continue](single-chunk-install-repeats-forever.md) | fixed | `BacklogTest.followerCatchesUpIfBacklogFillsDuringFirstChunk` |
 | [One dropped event excused a node's next election](single-gap-excuses-next-election.md) | fixed | `UnorderedQuorumTest.boundsHiddenVotesByTheGapLength` |
 | [`repeat_cycle` with one repetition checked nothing](single-repetition-skips-leak-check.md) | fixed | `ClusterRunTest.singleRepetitionOfACycleFindsALeak` |
+| [An `acknowledged-index` with one slot stopped the node](single-slot-index-is-refused.md) | fixed | `LastBatchRecoveryTest.enforcesAndConvertsIndexOfVersion1` |
 | [A repetition that skipped a run dropped the later runs of a lost worker](skipped-run-drops-finished-runs.md) | fixed | `WorkerFailureTest.repeatsRunsOfLostWorkerAfterSkippedStep`, `WorkerFailureTest.repeatsRunsOfAttemptThatFailedAfterSkippedStep` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
@@ -341,7 +342,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
 | [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
-| [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm` |
+| [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm`, `untrustedCandidateWinsNoReusableTermAfterSecondRestore` |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
 | [A campaign stayed "running" for ever after an upgrade](upgrade-leaves-campaign-running.md) | fixed | `ReleaseLedgerTest.keepsTasksAndCancelsRunningCampaign` |
 | [A checkout that was upgraded in place was another build](upgraded-checkout-is-another-build.md) | fixed | `CheckoutScriptIT.aRemovedSourceLeavesNoOutputOfItsModule` |

@@ -14,5 +14,8 @@ Heartbeats do not depend on the state machine.
 
 ## Fix
 
-After ten election timeouts without a finished batch or query, the leader transfers its leadership to a random confirmed voter.
+After ten election timeouts without a finished command or query, the leader transfers its leadership to a random confirmed voter.
 A command that takes that long on every node moves the leadership once in each such period.
+
+The first fix counted whole batches, so a slow state machine lost the leadership although each command returned
+(`BacklogTest.leaderWithSlowStateMachineKeepsLeadership`).

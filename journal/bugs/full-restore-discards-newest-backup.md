@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.bareTrustedMajorityKeepsNewestBackup`, which follows the corrected procedure
+- Test: `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`
 
 ## Symptom
 
@@ -10,9 +10,11 @@ With three trusted backups, the two older ones elected a leader. The newest stop
 
 ## Cause
 
-Any trusted majority can elect a leader, and the manual did not say which voters to trust.
+A trusted majority elected a leader although a running voter refused it for its older log.
 
 ## Fix
 
-The manual says to trust exactly a bare majority that includes the newest backup. The error says to keep a copy.
-Trusting more voters still has this result.
+The pre-vote of a trusted node waits for every voter until its timeout, and fails if one refuses. That costs one election timeout if a voter is down.
+A backup that starts after the election is still lost; see [trusted-undetected-copy-loses-writes](trusted-undetected-copy-loses-writes.md).
+
+At first only the manual changed, to trust exactly a bare majority. That needed the operator to know the newest backup.

@@ -1,8 +1,8 @@
-# The manual let restored voters be trusted one at a time
+# Restored voters that were trusted one at a time became lost
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.bareTrustedMajorityKeepsNewestBackup`, which follows the corrected procedure
+- Test: `RestoredMajorityTest.separatelyTrustedBackupsServeAfterNormalStart`
 
 ## Symptom
 
@@ -10,8 +10,9 @@ After such starts, a plain start of all made two of three voters lost, and no le
 
 ## Cause
 
-Trust lasts for one start, and overrides only the stamps of peers that run at the same time.
+A later backup held stamps that proved the rollback of the earlier ones. Trust overrode them only while both nodes ran.
 
 ## Fix
 
-The manual requires the trusted voters to run together until they have a leader. The code is unchanged: a saved trust would return with every copy of the disk.
+A trusted start drops the saved stamps of its peers. An untrusted old copy that only those stamps would expose is then unconfirmed instead of lost,
+which the larger quorum makes safe. Saving the trust would be unsound, because it would return with every copy of the disk.

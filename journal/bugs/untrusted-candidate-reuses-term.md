@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm`
+- Test: `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm`, `untrustedCandidateWinsNoReusableTermAfterSecondRestore`
 
 ## Symptom
 
@@ -15,3 +15,6 @@ Only a trusted candidate skipped those terms.
 ## Fix
 
 A trusted node that has known no leader skips them too when it is asked for a vote. That costs one more election.
+
+The first fix measured the skip from the term of the backup. After a second restore of that backup, the candidate was already beyond it.
+The skip now starts from the candidate's term.

@@ -8,6 +8,9 @@ import java.util.function.UnaryOperator;
 
 /** A state machine whose state is the concatenation of its commands. */
 final class AppendingStateMachine implements StateMachine {
+  /** Runs inside {@link #applyCommand}. */
+  Runnable commandAction = () -> {};
+
   private final ByteArrayOutputStream state = new ByteArrayOutputStream();
 
   UnaryOperator<SnapshotSource> sourceDecorator = UnaryOperator.identity();
@@ -18,6 +21,7 @@ final class AppendingStateMachine implements StateMachine {
 
   @Override
   public byte[] applyCommand(LogEntry.Command command) {
+    commandAction.run();
     state.writeBytes(command.payload());
     byte[] result = command.payload().clone();
     // A state machine owns the payload, so this must not reach the log.

@@ -123,6 +123,32 @@ class BacklogTest {
   }
 
   @Test
+  void leaderWithSlowStateMachineKeepsLeadership() throws IOException {
+    RaftSettings settings = new RaftSettings(200, 7, 0, 0, 4, 16, 10, 100, 1000, true);
+    cluster = TestCluster.startServing(directory, settings, 3, 3);
+    long lastIndex = cluster.getMember(A).durableIndex;
+    long term = cluster.awaitResult(cluster.getNode(A).getStatus()).term();
+    // One acknowledgement then commits all four commands, which form one batch.
+    cluster.setMessageFilter(
+        message ->
+            !(message.body() instanceof Message.AppendAccepted accepted)
+                || accepted.matchIndex() <= lastIndex
+                || accepted.matchIndex() >= lastIndex + 4);
+    cluster.getMember(A).stateMachine.commandAction =
+        () -> {
+          cluster.runFor(600);
+          assertThat(cluster.findLeader()).isEqualTo(A);
+        };
+
+    Stream.generate(() -> cluster.getNode(A).proposeCommand(new byte[] {'b'}))
+        .limit(4)
+        .toList()
+        .forEach(cluster::awaitResult);
+
+    assertThat(cluster.awaitResult(cluster.getNode(A).getStatus()).term()).isEqualTo(term);
+  }
+
+  @Test
   void leaderLimitsQueriesThatWaitForTheStateMachine() throws IOException {
     cluster = TestCluster.startServing(directory, SETTINGS, 3, 3);
     cluster.getMember(A).applyDelayMillis = 500;

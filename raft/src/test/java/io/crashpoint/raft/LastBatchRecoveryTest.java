@@ -2,9 +2,11 @@ package io.crashpoint.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.raft.internal.Encoding;
 import io.crashpoint.raft.internal.storage.CorruptStorageException;
 import io.crashpoint.raft.internal.storage.LegacyDirectories;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -130,6 +132,33 @@ class LastBatchRecoveryTest {
     cluster.startNode(A);
 
     cluster.awaitText(A, "ab" + "c".repeat(1 + earlierBatchCount) + "d");
+  }
+
+  @Test
+  void enforcesAndConvertsIndexOfVersion1() throws IOException {
+    ByteBuffer slot = ByteBuffer.allocate(20).putInt(0x43504149).putInt(1).putLong(3);
+    Encoding.putChecksum(slot);
+    Files.write(indexFile, slot.array());
+    byte[] content = Files.readAllBytes(segment);
+    Files.write(segment, Arrays.copyOf(content, batchOffset));
+    assertThat(cluster.startNode(A).failure).hasMessageContaining("acknowledged index 3");
+    Files.write(segment, content);
+
+    assertThat(cluster.startNode(A).failure).isNull();
+
+    assertThat(indexFile).hasSize(indexBeforeBatch.length);
+    cluster.writeText("c");
+    cluster.stopNode(A);
+    cluster.startNode(A);
+    cluster.awaitText(A, "abc");
+  }
+
+  @Test
+  void stopsOnIndexThatIsTruncatedToOneSlot() throws IOException {
+    Files.write(indexFile, Arrays.copyOf(Files.readAllBytes(indexFile), 20));
+
+    assertThat(cluster.startNode(A).failure).isInstanceOf(CorruptStorageException.class);
+    assertThat(cluster.startNode(A, StartMode.RESTORED).failure).isNull();
   }
 
   @Test

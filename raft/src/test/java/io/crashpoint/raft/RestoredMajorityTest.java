@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority that is restored from a backup forks the history of the remaining voter. */
 class RestoredMajorityTest {
@@ -65,6 +67,89 @@ class RestoredMajorityTest {
 
       voters.forEach(nodeId -> cluster.awaitText(nodeId, "ab"));
     }
+  }
+
+  @Test
+  void untrustedCandidateWinsNoReusableTermAfterSecondRestore() throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3)) {
+      for (int nodeId : MAJORITY) {
+        TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+      }
+      cluster.setMessageFilter(
+          message -> message.senderId() == C || !(message.body() instanceof Message.VoteRequest));
+      for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+        long previousTerm = cluster.awaitResult(cluster.getNode(C).getStatus()).term();
+        MAJORITY.forEach(cluster::stopNode);
+        cluster.runFor(500);
+        for (int nodeId : MAJORITY) {
+          TestFiles.replaceTree(
+              directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+          cluster.startNode(nodeId, StartMode.TRUSTED);
+        }
+
+        cluster.writeText("b");
+
+        assertThat(cluster.awaitResult(cluster.getNode(C).getStatus()).term())
+            .isGreaterThan(previousTerm + (1 << 20));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 5})
+  void newestRunningBackupWinsIfAllVotersAreTrusted(int voterCount) throws IOException {
+    try (TestCluster cluster = restoreSuccessiveBackups(voterCount)) {
+      int newestId = voterCount - 1;
+      // The election timers of the older backups expire first.
+      cluster.setMessageFilter(
+          message ->
+              message.senderId() != newestId || !(message.body() instanceof Message.VoteRequest));
+      IntStream.range(0, voterCount)
+          .forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+      cluster.runFor(1000);
+      cluster.setMessageFilter(message -> true);
+
+      assertThat(cluster.awaitLeader()).isEqualTo(newestId);
+      cluster.awaitText(A, "a" + "b".repeat(voterCount));
+    }
+  }
+
+  @Test
+  void separatelyTrustedBackupsServeAfterNormalStart() throws IOException {
+    List<Integer> voters = List.of(A, B, C);
+    try (TestCluster cluster = restoreSuccessiveBackups(voters.size())) {
+      for (int nodeId : voters) {
+        cluster.startNode(nodeId, StartMode.TRUSTED);
+        cluster.waitUntilConfirmed(nodeId);
+        cluster.stopNode(nodeId);
+        cluster.runFor(10);
+      }
+
+      voters.forEach(cluster::startNode);
+
+      voters.forEach(nodeId -> cluster.awaitText(nodeId, "abbb"));
+    }
+  }
+
+  /** Returns stopped voters. Each backup has one more write and later stamps than the previous. */
+  private TestCluster restoreSuccessiveBackups(int voterCount) throws IOException {
+    TestCluster cluster =
+        TestCluster.startServing(directory, TestCluster.SETTINGS, voterCount, voterCount);
+    for (int nodeId = 0; nodeId < voterCount; nodeId++) {
+      cluster.writeText("b");
+      cluster.awaitText(nodeId, "a" + "b".repeat(nodeId + 1));
+      cluster.stopNode(nodeId);
+      TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+      cluster.startNode(nodeId);
+      cluster.waitUntilConfirmed(nodeId);
+      cluster.runFor(50);
+    }
+    IntStream.range(0, voterCount).forEach(cluster::stopNode);
+    cluster.runFor(10);
+    for (int nodeId = 0; nodeId < voterCount; nodeId++) {
+      TestFiles.replaceTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+    }
+    return cluster;
   }
 
   /** With an election after the backup, the next term of the backup is in use on both branches. */

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The index is raised in place, in alternating slots, and only while the log has no unsynced
  * record. So a crash tears one slot or the log, and never more. An index that the other slot holds
  * is not written, so the log always extends beyond the slot that a crash left intact.
+ *
+ * <p>A file of version 1 has one slot. The first save replaces it.
  */
 final class AcknowledgedIndexFile {
   /** There is no file, as in a directory of a release before 0.4.0. */
@@ -32,7 +34,8 @@ final class AcknowledgedIndexFile {
 
   private static final String FILE_NAME = "acknowledged-index";
   private static final int MAGIC = 0x43504149;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int SINGLE_SLOT_VERSION = 1;
   private static final int SLOT_BYTES = 3 * Integer.BYTES + Long.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int FILE_BYTES = BLOCK_BYTES + SLOT_BYTES;
@@ -42,6 +45,7 @@ final class AcknowledgedIndexFile {
   private final Path directory;
   private final Path path;
   private long intactIndex = ABSENT;
+  private boolean writableInPlace;
   private boolean slotsEqual;
   private int nextSlotOffset;
   private @Nullable FileChannel channel;
@@ -59,8 +63,16 @@ final class AcknowledgedIndexFile {
       return ABSENT;
     }
     byte[] bytes = Files.readAllBytes(path);
-    long firstIndex = decodeSlot(bytes, 0);
-    long secondIndex = decodeSlot(bytes, BLOCK_BYTES);
+    writableInPlace = bytes.length == FILE_BYTES;
+    if (!writableInPlace) {
+      boolean singleSlot =
+          bytes.length == SLOT_BYTES
+              && ByteBuffer.wrap(bytes).getInt(Integer.BYTES) == SINGLE_SLOT_VERSION;
+      intactIndex = singleSlot ? decodeSlot(bytes, 0, SINGLE_SLOT_VERSION) : UNREADABLE;
+      return intactIndex;
+    }
+    long firstIndex = decodeSlot(bytes, 0, VERSION);
+    long secondIndex = decodeSlot(bytes, BLOCK_BYTES, VERSION);
     intactIndex = Math.max(firstIndex, secondIndex);
     slotsEqual = firstIndex == secondIndex;
     long newestIndex = Math.min(firstIndex, secondIndex) == UNREADABLE ? UNREADABLE : intactIndex;
@@ -76,10 +88,8 @@ final class AcknowledgedIndexFile {
     return intactIndex;
   }
 
-  private long decodeSlot(byte[] fileBytes, int offset) throws CorruptStorageException {
-    if (fileBytes.length != FILE_BYTES) {
-      return UNREADABLE;
-    }
+  private long decodeSlot(byte[] fileBytes, int offset, int version)
+      throws CorruptStorageException {
     byte[] bytes = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int checksumOffset = SLOT_BYTES - Integer.BYTES;
@@ -87,7 +97,7 @@ final class AcknowledgedIndexFile {
       return UNREADABLE;
     }
     try {
-      Encoding.verifyFormat(buffer, MAGIC, VERSION);
+      Encoding.verifyFormat(buffer, MAGIC, version);
       return Encoding.getCounter(buffer);
     } catch (IllegalArgumentException e) {
       throw new CorruptStorageException(path, e);
@@ -96,7 +106,7 @@ final class AcknowledgedIndexFile {
 
   /** Makes {@code index} durable before the running job continues. */
   void saveIndex(long index) throws IOException {
-    if (intactIndex < 0 || index < intactIndex) {
+    if (!writableInPlace || intactIndex < 0 || index < intactIndex) {
       replaceIndex(index);
     } else if (index > intactIndex || !slotsEqual) {
       StorageFiles.writeFully(getChannel(), encodeIndex(index), nextSlotOffset);
@@ -115,6 +125,7 @@ final class AcknowledgedIndexFile {
     files.closeChannel(channel);
     channel = null;
     intactIndex = index;
+    writableInPlace = true;
     slotsEqual = true;
     nextSlotOffset = 0;
     TemporaryFile file = new TemporaryFile(files, path);
@@ -125,7 +136,7 @@ final class AcknowledgedIndexFile {
   }
 
   private static ByteBuffer encodeIndex(long index) {
-    ByteBuffer buffer = ByteBuffer.allocate(FILE_BYTES).putInt(MAGIC).putInt(VERSION);
+    ByteBuffer buffer = ByteBuffer.allocate(SLOT_BYTES).putInt(MAGIC).putInt(VERSION);
     Encoding.putChecksum(buffer.putLong(index));
     return buffer.flip();
   }
