@@ -5,6 +5,7 @@ import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
@@ -17,6 +18,8 @@ import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,7 @@ public final class LoadCheck {
   private long caughtUpNodes;
   private long lastFaultMicros;
   private long nextSnapshotMicros;
+  private @Nullable String settingConflict;
 
   public LoadCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     this.context = context;
@@ -64,12 +68,12 @@ public final class LoadCheck {
 
   /**
    * Requires the progress; {@code requestedVoters} is the {@link NodeSet} to change to, or 0 for
-   * none.
+   * none. Returns why a stall is no violation although no fault excuses it, or null.
    */
-  public void checkProgress(long requestedVoters) {
+  public @Nullable String checkProgress(long requestedVoters) {
     long voters = context.getClaimLevel().includes(ClaimLevel.VOTERS) ? requestedVoters : 0;
     if (cluster.excuseStallByDamage()) {
-      return;
+      return null;
     }
     LivenessCheck liveness = new LivenessCheck(context, cluster, clients, recorder);
     liveness.endFaults();
@@ -84,6 +88,7 @@ public final class LoadCheck {
     boolean blocked = liveness.isAnyNodeBlocked();
     long budgetStartMicros = queue.getNowMicros();
     while (!queue.isHalted()
+        && settingConflict == null
         && validator.getFirstViolation() == null
         && !cluster.excuseStallByDamage()
         && !liveness.hasLastingStall()
@@ -93,10 +98,7 @@ public final class LoadCheck {
       }
       ClusterNode reinstalling = findReinstallingNode();
       if (reinstalling != null) {
-        liveness.failNode(
-            reinstalling,
-            "the node did not catch up while writes continued",
-            ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults");
+        reportRepeatedInstalls(liveness, reinstalling);
         restartBounds();
       } else if (queue.getNowMicros() - lastFaultMicros > timeoutMicros
           && !liveness.bounds.isWithinThrottledBound(lastFaultMicros)) {
@@ -118,6 +120,7 @@ public final class LoadCheck {
     }
     recorder.removeObserver(observer);
     cluster.setSettling(false);
+    return settingConflict;
   }
 
   private void sendRequests(long voters, VoterChangeRequest request, PacedWriter writer) {
@@ -198,7 +201,44 @@ public final class LoadCheck {
     return null;
   }
 
+  /**
+   * Describes a running node's library setting with which the target claims no progress; null if
+   * there is none.
+   */
+  private @Nullable String findSettingConflict() {
+    Map<String, String> loadSettings =
+        new TreeMap<>(context.target().getTarget().getLoadSettings());
+    for (ClusterNode node : cluster.getNodes()) {
+      Incarnation incarnation = node.findIncarnation();
+      for (Map.Entry<String, String> required : loadSettings.entrySet()) {
+        if (incarnation != null
+            && !incarnation
+                .getSettings()
+                .getLibrarySetting(required.getKey())
+                .equals(required.getValue())) {
+          return "it stalled, but the target claims progress under load only with library setting '%s' at %s"
+              .formatted(required.getKey(), required.getValue());
+        }
+      }
+    }
+    return null;
+  }
+
+  private void reportRepeatedInstalls(LivenessCheck liveness, ClusterNode node) {
+    settingConflict = findSettingConflict();
+    if (settingConflict == null) {
+      liveness.failNode(
+          node,
+          "the node did not catch up while writes continued",
+          ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults");
+    }
+  }
+
   private void reportStall(LivenessCheck liveness, String detail) {
+    settingConflict = findSettingConflict();
+    if (settingConflict != null) {
+      return;
+    }
     long lagging = getLaggingMembers();
     if (requiredIndex <= startIndex) {
       liveness.failReplication(liveness.findBlockingNode(), "the cluster saved no write", detail);
