@@ -1,0 +1,23 @@
+# The deciding case against a sweep that skips nothing
+
+## Method
+
+A sweep skips equal crashes, and decides most second crashes by a recovery alone. `benchmarks/sweep-skipping/run` compares it with a reference
+that gives each crash a cluster run. The reference also has a wider scope: its second crashes go on after the recovery, up to the next install.
+
+The reference has about 145,000 runs for one library and seed. So this measurement used `--second-crash-percent 1`: every first crash, and
+a random 1% of the second crashes. It covered `mutants/*.patch` and nine other faulty libraries with the seeds 1 to 8, in 11911 CPU seconds.
+
+## Result
+
+In 329 of 352 sweeps, the deciding case found every rule that the reference found broken.
+
+| Library | Seeds | Missed rule | Verdict of the deciding case |
+|---|---|---|---|
+| `overlap-truncated-then-rewritten` | 6 | `durable-entry-lost` | pass |
+| `serves-before-recovery-finishes` | 1 | `active-before-recovery` | pass |
+| `segment-rename-without-dir-sync` | 8 | `cannot-restart` | violation of another rule |
+| A version that `RandomAccessFile.writeLong` overwrites in place | 8 | `cannot-restart` | pass |
+
+The script prints one seed for each rule. In those of the missed rules, the second crash is at a call
+[after the recovery](bugs/sweep-omits-second-crashes-after-recovery.md). None shows a wrong skip within a recovery, which a sample cannot exclude.
