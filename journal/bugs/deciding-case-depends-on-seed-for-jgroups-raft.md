@@ -17,3 +17,7 @@ library appoints the first member of its view. Such a run is inconclusive.
 
 None; the test is expected to fail. A sweep also tries up to seven other timings, so no profile stays unswept. The inconclusive run keeps its
 verdict, because it did not do what its script says. Fixing the order of the members in the adapter would remove schedules.
+
+A clean restart of the other nodes after the last attempt of `elect` was tried and undone. It decided all five inconclusive runs of 60.
+But `{scenario_seed: 6, steps: [{write: 3}, {elect: B}, {write: 3}]}` lost its `no-progress` violation. Three preconditions of the restart
+did not restore it: equal applied indexes, no term above the leader's, and a write that every member applies. The reason was not found.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `SweepCompletenessTest.installSweepIncludesTheCallsThatCloselyFollowThePhase`
+- Test: `SweepCompletenessTest.installSweepIncludesTheCallsThatFollowThePhase`
 
 ## Symptom
 
@@ -18,5 +18,4 @@ A sweep of the phase also takes the calls within one election timeout plus the t
 It so sweeps some ordinary appends too.
 
 A longer phase was rejected, since stored findings address calls by phase. Waiting for idle executors was rejected, since it
-misses timers and has no meaning for a library with its own threads. Work that a timer delays beyond the window still needs
-`phase: any`.
+misses timers and has no meaning for a library with its own threads. The window's end was [removed later](install-sweep-misses-delayed-work.md).

@@ -1,6 +1,6 @@
 # An install sweep omits work that a timer delays
 
-- State: open
+- State: fixed
 - Found by: a code review
 - Test: `SearchLimitsIT.installSweepIncludesWorkThatATimerDelays`
 
@@ -15,5 +15,6 @@ it that a later timer belongs to the install.
 
 ## Fix
 
-None yet. Any longer window has the same limit, and a window without an end sweeps every later append. See [the rejected
-alternatives](install-phase-ends-early.md).
+The window is deleted: the sweep takes every later call of the incarnation. Any longer window would have the same limit.
+
+A script that goes on for long after its install gets more runs. The deciding case has 1,206 with seed 1, as before.

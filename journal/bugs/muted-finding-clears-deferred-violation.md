@@ -16,5 +16,5 @@ A run deferred further violations of a symptom that it already had, and that sam
 
 A run confirms all its probes' violations, which can delay its first report.
 
-One deferral remains, and is still cleared by its symptom: a lost entry that the whole cluster does not lose after the same crash.
+[One deferral](symptom-clears-deferred-lost-entry.md) remains: a lost entry that the whole cluster does not lose after the same crash.
 That run shows no bug.

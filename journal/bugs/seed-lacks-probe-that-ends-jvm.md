@@ -1,8 +1,8 @@
 # The seed of a probe that ends its JVM can lack its crashes
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `SearchLimitsIT.hostHasTheSeedOfEveryProbe`
+- Test: `SearchLimitsIT.hostHasTheSeedOfEveryProbe`, `ProbeEnvironmentTest.publishedSeedReplaysACrashAtTheEndOfTheRecovery`
 
 ## Symptom
 
@@ -15,5 +15,8 @@ every 100 ms. The test shows that delay; it ends no JVM.
 
 ## Fix
 
-None yet. Publishing before each probe would add a message for each recovery, at an unmeasured cost. It would still omit a second
-crash at the end of a recovery, whose address takes another run to find.
+A run publishes its seed before each probe. It does so too before each second crash of a sweep and each run that confirms a probe,
+which published nothing. That costs a worker one message each.
+
+A second crash at the end of a recovery had no address until another run had found it, which an ended JVM cannot do.
+It has an alias that the simulator resolves, and the code for that other run is deleted.

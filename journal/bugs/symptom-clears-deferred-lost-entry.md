@@ -1,6 +1,6 @@
 # Another bug's finding clears a probe's deferred lost entry
 
-- State: open
+- State: fixed
 - Found by: a code review
 - Test: `SearchLimitsIT.violationOfAnotherCrashClearsNoDeferredViolation`
 
@@ -18,5 +18,6 @@ cluster that violates.
 
 ## Fix
 
-None yet. Matching by crash context would separate the two bugs, but could keep a campaign with one muted bug inconclusive, since
-one bug has many contexts. That was not tried.
+Only a repeated violation with the same symptom and the same crash context clears a deferred one. The search omits a probe's violation by that same key.
+
+One bug has many contexts, so a campaign whose only finding is muted can be inconclusive.

@@ -207,7 +207,11 @@ class RatisIT {
             "", points.get(0), kill, new UnconfirmedViolation.SecondCrash(0, kill));
     List<Fault> faults =
         ConfirmationRun.confirmViolation(
-                BUILD.target(), factory, violation, schedule.withFault(violation.getFault(), null))
+                BUILD.target(),
+                factory,
+                violation,
+                schedule.withFault(violation.getFault(), null),
+                started -> {})
             .schedule()
             .faults();
     assertThat(faults.get(0).effect().downtime()).hasMillis(3200);

@@ -1,6 +1,5 @@
 package io.crashpoint.cli;
 
-import static io.crashpoint.cli.ExpectedFailure.expectFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.Loss;
@@ -42,7 +41,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** Shows the open bugs of the search, in this process. */
+/** Checks, in this process, that the search omits no crash and drops no violation. */
 class SearchLimitsIT {
   private interface StartHook {
     void onStart(NodeEnvironment environment) throws IOException;
@@ -62,13 +61,7 @@ class SearchLimitsIT {
 
   @Test
   void installSweepIncludesWorkThatATimerDelays() {
-    assertThat(listSweptRoles("any")).contains("installed");
-    List<String> roles = listSweptRoles("install");
-
-    expectFailure(
-        "install-sweep-misses-delayed-work",
-        "installed",
-        () -> assertThat(roles).contains("installed"));
+    assertThat(listSweptRoles("install")).contains("installed");
   }
 
   private static List<String> listSweptRoles(String phase) {
@@ -123,21 +116,16 @@ class SearchLimitsIT {
             new SearchTaskRunner.Host() {
               @Override
               public void onSeedChanged(long runId, String seed) {
-                // After the first seed, the watching thread only samples, which depends on real
-                // time.
+                // A seed from the watching thread would depend on real time.
                 if (lastSeed.get() == null || !Thread.currentThread().equals(watchingThread)) {
                   lastSeed.set(seed);
                 }
               }
             });
 
-    assertThat(probeSeeds).hasSizeGreaterThan(10);
-    expectFailure(
-        "seed-lacks-probe-that-ends-jvm",
-        "has a crash",
-        () ->
-            assertThat(probeSeeds)
-                .allMatch(seed -> SeedToken.countFaults(seed) > 0, "has a crash"));
+    assertThat(probeSeeds)
+        .hasSizeGreaterThan(10)
+        .allMatch(seed -> SeedToken.countFaults(seed) > 0, "has a crash");
   }
 
   @Test
@@ -175,10 +163,7 @@ class SearchLimitsIT {
                 executor.getScenarioFactory()::formatSeed)
             .runSearch(new SearchTaskRunner.Host() {});
 
-    expectFailure(
-        "symptom-clears-deferred-lost-entry",
-        "PASS",
-        () -> assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE));
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   private static RunResult createResult(RunTask run, Feature feature) {

@@ -20,11 +20,9 @@ public record Feature(Kind kind, long hash) {
     STATE_KEY,
     /** The id of a finding. */
     FINDING,
-    /**
-     * The finding id of a probe's violation that its run could not report, as it reports another.
-     */
+    /** The symptom and crash context of a probe's violation that its run did not repeat. */
     DEFERRED_VIOLATION,
-    /** The finding id of a probe's violation that its run repeated in the whole cluster. */
+    /** The same for a probe's violation that its run repeated in the whole cluster. */
     REPEATED_VIOLATION,
 
     /** A situation, or a class of recovered state, that a run of the corpus reaches. */

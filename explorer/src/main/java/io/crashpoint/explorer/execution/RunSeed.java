@@ -4,7 +4,6 @@ import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import java.util.List;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class RunSeed {
   private final Function<Schedule, String> formatter;
   private final Consumer<String> listener;
-  private volatile BiFunction<ProbedCrash, Schedule, ProbedCrash> locator =
-      (probed, schedule) -> probed;
   private Schedule planned;
   private List<Fault> chosenFaults = List.of();
   private @Nullable ProbedCrash probedCrash;
@@ -41,31 +38,9 @@ public final class RunSeed {
     publishSeed();
   }
 
-  /**
-   * Publishes nothing, because a run has many short probes. The thread that watches the run calls
-   * {@link #publishSeed} periodically.
-   */
   synchronized void startProbe(ProbedCrash crash) {
     probedCrash = crash;
-  }
-
-  /** Sets what finds the address of a second crash, from the schedule without it. */
-  void setLocator(BiFunction<ProbedCrash, Schedule, ProbedCrash> value) {
-    locator = value;
-  }
-
-  /** Adds a second crash that has no address yet. That takes a run on the calling thread. */
-  void locateSecondCrash() {
-    ProbedCrash probed;
-    Schedule schedule;
-    synchronized (this) {
-      probed = probedCrash;
-      if (probed == null || probed.secondCrash() == null || probed.secondCall() != null) {
-        return;
-      }
-      schedule = probed.createSchedule(planned, chosenFaults);
-    }
-    startProbe(locator.apply(probed, schedule));
+    publishSeed();
   }
 
   synchronized void finishProbes() {
@@ -74,7 +49,7 @@ public final class RunSeed {
   }
 
   /** Passes the seed to the listener if it has changed. */
-  synchronized void publishSeed() {
+  private void publishSeed() {
     String seed = getSeed();
     if (!seed.equals(publishedSeed)) {
       listener.accept(seed);

@@ -9,17 +9,15 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The violations that a probe showed, but no run has reported. A result holds one violation, so a
- * run leaves any other to a later run; a campaign that ends before that run is not a pass.
+ * The violations that a probe showed, but no run of the cluster has repeated; a campaign that ends
+ * with one is not a pass. Different bugs share a symptom, so only a repeated violation with the
+ * same symptom and crash context clears one.
  */
 final class DeferredViolations {
   private final Map<Long, String> seedsByHash = new LinkedHashMap<>();
-  private final Set<Long> reportedHashes = new HashSet<>();
+  private final Set<Long> repeatedHashes = new HashSet<>();
 
   void addResult(RunResult result) {
-    if (result.violation() != null) {
-      reportedHashes.add(Feature.createFinding(result.findingId()).hash());
-    }
     for (long key : result.probedKeys()) {
       Feature deferred = Feature.parseKey(key, Feature.Kind.DEFERRED_VIOLATION);
       if (deferred != null) {
@@ -27,19 +25,19 @@ final class DeferredViolations {
       }
       Feature repeated = Feature.parseKey(key, Feature.Kind.REPEATED_VIOLATION);
       if (repeated != null) {
-        reportedHashes.add(repeated.hash());
+        repeatedHashes.add(repeated.hash());
       }
     }
   }
 
   void addViolations(DeferredViolations later) {
     later.seedsByHash.forEach(seedsByHash::putIfAbsent);
-    reportedHashes.addAll(later.reportedHashes);
+    repeatedHashes.addAll(later.repeatedHashes);
   }
 
   List<String> listShortfalls() {
     return seedsByHash.entrySet().stream()
-        .filter(entry -> !reportedHashes.contains(entry.getKey()))
+        .filter(entry -> !repeatedHashes.contains(entry.getKey()))
         .map(
             entry ->
                 "a probe in the run of seed "

@@ -24,6 +24,7 @@ import io.crashpoint.triage.probe.RecordingFaultPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ public final class ConfirmationRun implements RunListener {
       Schedule schedule, RunOutcome outcome, boolean excused, NodeRecording recording) {}
 
   private final UnconfirmedViolation violation;
+  private final Consumer<Schedule> scheduleListener;
 
   /** Whether the second crash may precede a read: a recovered node may never write again. */
   private final boolean crashesAtReads;
@@ -55,7 +57,9 @@ public final class ConfirmationRun implements RunListener {
   private int callIndex;
   private RunListener recorder = RunListener.NONE;
 
-  private ConfirmationRun(UnconfirmedViolation violation, boolean crashesAtReads) {
+  private ConfirmationRun(
+      UnconfirmedViolation violation, boolean crashesAtReads, Consumer<Schedule> scheduleListener) {
+    this.scheduleListener = scheduleListener;
     this.violation = violation;
     this.crashesAtReads = crashesAtReads;
   }
@@ -66,13 +70,18 @@ public final class ConfirmationRun implements RunListener {
    * undisturbed. So a run without a violation is repeated with neither. A probe is also judged by
    * entries that were saved after its crash point, so further runs keep the node down longer, at
    * last under the steps of the original run.
+   *
+   * @param scheduleListener receives the schedule of each run at its start, and again with its
+   *     second crash
    */
   public static Result confirmViolation(
       LoadedTarget target,
       ScenarioFactory factory,
       UnconfirmedViolation violation,
-      Schedule schedule) {
-    ConfirmationRun first = new ConfirmationRun(violation, /* crashesAtReads= */ false);
+      Schedule schedule,
+      Consumer<Schedule> scheduleListener) {
+    ConfirmationRun first =
+        new ConfirmationRun(violation, /* crashesAtReads= */ false, scheduleListener);
     Result result = first.runSchedule(target, factory, schedule);
     for (Schedule base : List.of(schedule, schedule.withoutLastBranch())) {
       if (result.outcome().violation() == null && !result.excused()) {
@@ -80,33 +89,6 @@ public final class ConfirmationRun implements RunListener {
       }
     }
     return result;
-  }
-
-  /**
-   * Runs {@code schedule}, which has only the first crash of {@code probed}, and returns {@code
-   * probed} with the call at which its second crash is due.
-   */
-  public static ProbedCrash locateSecondCrash(
-      LoadedTarget target, ScenarioFactory factory, ProbedCrash probed, Schedule schedule) {
-    ConfirmationRun run =
-        new ConfirmationRun(
-            new UnconfirmedViolation(
-                "", probed.crashPoint(), probed.effect(), probed.secondCrash()),
-            /* crashesAtReads= */ false);
-    List<CallAddress> calls = new ArrayList<>();
-    Simulation.runScenario(
-        target,
-        factory.createScenario(schedule),
-        RunListener.NONE,
-        point -> {
-          if (run.chooseSecondCrash(point) != null) {
-            calls.add(point.address());
-          }
-          return null;
-        });
-    return calls.isEmpty()
-        ? probed
-        : new ProbedCrash(probed.crashPoint(), probed.effect(), probed.secondCrash(), calls.get(0));
   }
 
   private Result repeatDisarmed(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
@@ -128,14 +110,14 @@ public final class ConfirmationRun implements RunListener {
             .withAddedFaults(schedule.faults())
             .withReduction(identity.withKeptSteps(steps));
     Result result =
-        new ConfirmationRun(violation, /* crashesAtReads= */ true)
+        new ConfirmationRun(violation, /* crashesAtReads= */ true, scheduleListener)
             .runSchedule(target, factory, disarmed);
     Duration electionTimeout = scenario.settings().getValue(Setting.ELECTION_TIMEOUT);
     for (int count = 1;
         count <= MAX_DOWNTIME_ELECTION_TIMEOUTS && result.outcome().violation() == null;
         count *= 2) {
       result =
-          new ConfirmationRun(violation, /* crashesAtReads= */ true)
+          new ConfirmationRun(violation, /* crashesAtReads= */ true, scheduleListener)
               .runSchedule(
                   target,
                   factory,
@@ -155,7 +137,11 @@ public final class ConfirmationRun implements RunListener {
   }
 
   private Result runSchedule(LoadedTarget target, ScenarioFactory factory, Schedule schedule) {
-    RecordingFaultPolicy policy = new RecordingFaultPolicy(this::chooseSecondCrash);
+    scheduleListener.accept(schedule);
+    RecordingFaultPolicy policy =
+        new RecordingFaultPolicy(
+            this::chooseSecondCrash,
+            faults -> scheduleListener.accept(schedule.withAddedFaults(faults)));
     Scenario scenario = factory.createScenario(schedule);
     NodeRecording recording =
         new NodeRecording(target, scenario, violation.crashPoint().address().node());

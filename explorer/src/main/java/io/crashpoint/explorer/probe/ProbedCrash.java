@@ -15,36 +15,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * A crash with {@code effect} at {@code crashPoint}, whose recovery a probe executes.
  *
- * @param secondCall the address of {@code secondCrash}; null if that follows the last call of the
- *     recovery
+ * @param secondCrash a crash during or at the end of that recovery, or null
  */
 public record ProbedCrash(
-    CapturedCrashPoint crashPoint,
-    FaultEffect effect,
-    UnconfirmedViolation.@Nullable SecondCrash secondCrash,
-    @Nullable CallAddress secondCall) {
+    CapturedCrashPoint crashPoint, FaultEffect effect, @Nullable Fault secondCrash) {
   public ProbedCrash(CapturedCrashPoint crashPoint, FaultEffect effect) {
-    this(crashPoint, effect, null, null);
+    this(crashPoint, effect, null);
   }
 
   /** Adds {@code crash} at {@code point} of the recovery. */
   ProbedCrash withSecondCrash(IsolatedNode.RecoveryPoint point, FaultEffect crash) {
+    int node = crashPoint.address().node();
+    int incarnation = crashPoint.address().incarnation() + 1;
     CallAddress call = point.nextCall();
     CallAddress address =
         call == null
-            ? null
+            ? CallAddress.createRecoveryEnd(node, incarnation)
             : new CallAddress(
-                call.node(),
-                crashPoint.address().incarnation() + 1,
-                call.phase(),
-                call.role(),
-                call.call(),
-                call.occurrence());
-    return new ProbedCrash(
-        crashPoint,
-        effect,
-        new UnconfirmedViolation.SecondCrash(point.callIndex(), crash),
-        address);
+                node, incarnation, call.phase(), call.role(), call.call(), call.occurrence());
+    return new ProbedCrash(crashPoint, effect, new Fault(address, crash));
   }
 
   /**
@@ -63,9 +52,6 @@ public record ProbedCrash(
         .withFault(
             new Fault(crashPoint.address(), effect),
             new Branch(crashPoint.stepIndex() + 1, crashPoint.address().node(), 0))
-        .withAddedFaults(
-            secondCrash == null || secondCall == null
-                ? List.of()
-                : List.of(new Fault(secondCall, secondCrash.effect())));
+        .withAddedFaults(secondCrash == null ? List.of() : List.of(secondCrash));
   }
 }

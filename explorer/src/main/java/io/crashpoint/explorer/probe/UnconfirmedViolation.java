@@ -32,9 +32,9 @@ public record UnconfirmedViolation(
    */
   public record SecondCrash(int callIndex, FaultEffect effect) {}
 
-  /** Returns the finding's feature with another {@code kind}. */
+  /** Returns the {@linkplain #createContextFeature context feature} with another {@code kind}. */
   public Feature createFeature(Feature.Kind kind) {
-    return Feature.createFinding(findingId).withKind(kind);
+    return createContextFeature().withKind(kind);
   }
 
   /**

@@ -79,9 +79,15 @@ class ViolationReviewTest {
             .toList();
     ViolationReview review = new ViolationReview(target, factory, schedule, outcome, List.of());
 
+    List<Schedule> startedSchedules = new ArrayList<>();
     review.confirmViolations(
-        violations, violation -> schedule.withFault(violation.getFault(), null));
+        violations,
+        violation -> schedule.withFault(violation.getFault(), null),
+        startedSchedules::add);
 
+    assertThat(startedSchedules)
+        .flatExtracting(Schedule::faults)
+        .containsExactly(violations.get(0).getFault(), violations.get(1).getFault());
     assertThat(review.getFeatures())
         .contains(violations.get(1).createContextFeature())
         .extracting(Feature::kind)
@@ -107,7 +113,8 @@ class ViolationReviewTest {
 
     review.confirmViolations(
         List.of(new UnconfirmedViolation(symptomId, points.get(points.size() / 2), kill, null)),
-        violation -> schedule.withFault(violation.getFault(), null));
+        violation -> schedule.withFault(violation.getFault(), null),
+        started -> {});
     return review;
   }
 }

@@ -16,14 +16,23 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Fault;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProbeEnvironmentTest {
   @Test
@@ -111,11 +120,46 @@ class ProbeEnvironmentTest {
         .isInstanceOf(OutOfMemoryError.class);
   }
 
+  /** A worker reports the last published seed if the JVM ends. */
+  @ParameterizedTest
+  @ValueSource(strings = {"runs: 1", "runs: 9\nsweep: {nodes: B, phase: follower, recovery: true}"})
+  void publishedSeedReplaysACrashAtTheEndOfTheRecovery(String search) {
+    String config = search + "\nsteps: [{elect: A}, {write: 3}]";
+    AtomicReference<String> lastSeed = new AtomicReference<>();
+    List<String> failingSeeds = new ArrayList<>();
+    RunExecutor executor =
+        createExecutor(
+            createTargetWithUnsyncedMarker(() -> failingSeeds.add(lastSeed.get())), config);
+    new SearchTaskRunner(ConfigReader.parse("test", config), executor)
+        .runSearch(
+            new SearchTaskRunner.Host() {
+              @Override
+              public void onSeedChanged(long runId, String seed) {
+                lastSeed.set(seed);
+              }
+            });
+    List<String> seeds = List.copyOf(failingSeeds);
+
+    assertThat(seeds).isNotEmpty();
+    for (String seed : seeds) {
+      failingSeeds.clear();
+      replaySeed(executor, seed);
+      assertThat(failingSeeds).as(seed).isNotEmpty();
+    }
+  }
+
   private static void assertEndsAfterRecovery(RunExecutor executor, String seed) {
     assertThat(TestTargets.parseSeed(executor, seed).faults())
         .hasSize(2)
         .last()
-        .matches(crash -> crash.address().phase() != Phase.RECOVERY);
+        .extracting(Fault::address)
+        .matches(address -> address.isSameCall(CallAddress.createRecoveryEnd(address.node(), 2)));
+    AtomicBoolean reached = new AtomicBoolean();
+    Simulation.runScenario(
+        createTargetWithUnsyncedMarker(() -> reached.set(true)),
+        executor.getScenarioFactory().createScenario(TestTargets.parseSeed(executor, seed)),
+        RunListener.NONE);
+    assertThat(reached).isTrue();
   }
 
   /**

@@ -54,7 +54,8 @@ class SecondCrashFilterTest {
             ConfigReader.parse("test", CONFIG),
             new RunTask(
                 1, Schedule.createFresh(0, 1).withFault(new Fault(FIRST_CRASH, KILL), null), 1),
-            scenario);
+            scenario,
+            crash -> {});
     runScenario(
         point -> {
           SimulatedDisk disk =
@@ -70,7 +71,6 @@ class SecondCrashFilterTest {
                   0,
                   null,
                   true,
-                  false,
                   false,
                   disk,
                   point.roles(),

@@ -70,7 +70,7 @@ class SweepCompletenessTest {
   }
 
   @Test
-  void installSweepIncludesTheCallsThatCloselyFollowThePhase() {
+  void installSweepIncludesTheCallsThatFollowThePhase() {
     String config =
         "sweep: {nodes: B, phase: install}\nsteps: [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}, {write: 3}, {wait: 10s}%s]";
     List<Fault> faults = listFaults(createExecutor(CORRECT, config.formatted("")));
@@ -80,7 +80,8 @@ class SweepCompletenessTest {
         .startsWith(Phase.INSTALL)
         .endsWith(Phase.FOLLOWER);
     assertThat(listFaults(createExecutor(CORRECT, config.formatted(", {write: 9}"))))
-        .isEqualTo(faults);
+        .containsAll(faults)
+        .hasSizeGreaterThan(faults.size());
   }
 
   @Test

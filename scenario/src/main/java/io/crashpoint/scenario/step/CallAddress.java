@@ -20,6 +20,15 @@ public record CallAddress(
         : (int) (Digests.combine(0, role.hashCode()) & 0xffff);
   }
 
+  /**
+   * Returns an alias of the first call after the recovery of {@code incarnation}, whose own address
+   * a probe cannot know. It collides with no address in a seed, because no search places a fault at
+   * a stat.
+   */
+  public static CallAddress createRecoveryEnd(int node, int incarnation) {
+    return new CallAddress(node, incarnation, Phase.RECOVERY, "end-of-recovery", CallKind.STAT, 1);
+  }
+
   public CallAddress withOccurrence(int otherOccurrence) {
     return new CallAddress(node, incarnation, phase, role, call, otherOccurrence);
   }
@@ -35,6 +44,14 @@ public record CallAddress(
   /** Unlike {@link #equals}, this matches a role with the hash that a seed holds of it. */
   public boolean isSameCall(CallAddress other) {
     return occurrence == other.occurrence && incarnation == other.incarnation && isSameSite(other);
+  }
+
+  /** Returns whether a pending fault with this address is due at the call {@code other}. */
+  public boolean matchesCall(CallAddress other) {
+    if (call != CallKind.STAT || !isSameCall(createRecoveryEnd(other.node, other.incarnation))) {
+      return isSameCall(other);
+    }
+    return other.phase != Phase.RECOVERY && other.isJdkIndependent();
   }
 
   /**

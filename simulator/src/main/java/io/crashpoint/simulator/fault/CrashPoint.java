@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  *     null for nothing
  * @param allFaultsInjected whether every addressed fault of the scenario lies before this point
  * @param faultDue whether the scenario injects a fault at this call
- * @param followsInstall whether the call may belong to an install whose phase has ended
  * @param nextSetup what the node would restart with
  */
 public record CrashPoint(
@@ -31,7 +30,6 @@ public record CrashPoint(
     @Nullable FaultKind previousFault,
     boolean allFaultsInjected,
     boolean faultDue,
-    boolean followsInstall,
     SimulatedDisk disk,
     FileRoles roles,
     TraceValidator validator,

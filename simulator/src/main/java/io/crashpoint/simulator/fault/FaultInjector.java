@@ -143,7 +143,7 @@ public final class FaultInjector {
       List<Fault> faults, CallAddress address, boolean needsSpace) {
     for (int index = 0; index < faults.size(); index++) {
       Fault fault = faults.get(index);
-      if (fault.address().isSameCall(address)
+      if (fault.address().matchesCall(address)
           && isApplicable(fault.effect(), address, needsSpace)) {
         return faults.remove(index);
       }
