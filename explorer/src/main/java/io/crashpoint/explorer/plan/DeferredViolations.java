@@ -11,11 +11,11 @@ import java.util.Set;
 /**
  * The violations that a probe showed, but no run of the cluster has repeated; a campaign that ends
  * with one is not a pass. Different bugs share a symptom, so only a repeated violation with the
- * same symptom and crash context clears one.
+ * same symptom and crash context clears one. Ledgers store the fields by name.
  */
 final class DeferredViolations {
   private final Map<Long, String> seedsByHash = new LinkedHashMap<>();
-  private final Set<Long> repeatedHashes = new HashSet<>();
+  private final Set<Long> reportedHashes = new HashSet<>();
 
   void addResult(RunResult result) {
     for (long key : result.probedKeys()) {
@@ -25,19 +25,19 @@ final class DeferredViolations {
       }
       Feature repeated = Feature.parseKey(key, Feature.Kind.REPEATED_VIOLATION);
       if (repeated != null) {
-        repeatedHashes.add(repeated.hash());
+        reportedHashes.add(repeated.hash());
       }
     }
   }
 
   void addViolations(DeferredViolations later) {
     later.seedsByHash.forEach(seedsByHash::putIfAbsent);
-    repeatedHashes.addAll(later.repeatedHashes);
+    reportedHashes.addAll(later.reportedHashes);
   }
 
   List<String> listShortfalls() {
     return seedsByHash.entrySet().stream()
-        .filter(entry -> !repeatedHashes.contains(entry.getKey()))
+        .filter(entry -> !reportedHashes.contains(entry.getKey()))
         .map(
             entry ->
                 "a probe in the run of seed "
