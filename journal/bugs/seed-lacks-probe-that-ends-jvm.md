@@ -20,3 +20,5 @@ which published nothing. That costs a worker one message each.
 
 A second crash at the end of a recovery had no address until another run had found it, which an ended JVM cannot do.
 It has an alias that the simulator resolves, and the code for that other run is deleted.
+
+A first version went on publishing if the thread of a blocked run resumed, which failed `SearchTaskRunnerTest.aProbeThatHangsReportsASeedWithItsCrash`.

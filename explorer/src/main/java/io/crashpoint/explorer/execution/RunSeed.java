@@ -19,6 +19,7 @@ public final class RunSeed {
   private List<Fault> chosenFaults = List.of();
   private @Nullable ProbedCrash probedCrash;
   private String publishedSeed = "";
+  private boolean abandoned;
 
   /** {@code listener} receives the seed of {@code schedule}, and every later published one. */
   RunSeed(Schedule schedule, Function<Schedule, String> formatter, Consumer<String> listener) {
@@ -48,10 +49,16 @@ public final class RunSeed {
     publishSeed();
   }
 
+  /** Returns the seed of a blocked run, and publishes no later one if its thread resumes. */
+  synchronized String abandonRun() {
+    abandoned = true;
+    return getSeed();
+  }
+
   /** Passes the seed to the listener if it has changed. */
   private void publishSeed() {
     String seed = getSeed();
-    if (!seed.equals(publishedSeed)) {
+    if (!abandoned && !seed.equals(publishedSeed)) {
       listener.accept(seed);
       publishedSeed = seed;
     }
