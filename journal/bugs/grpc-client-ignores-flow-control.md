@@ -1,8 +1,8 @@
 # The simulated gRPC client ignores flow control
 
-- State: open
+- State: fixed
 - Found by: [a review of findings](../findings-read-ratis.md)
-- Test: `SimulatedClientCallTest.deliversOnlyRequestedReplies`
+- Test: `SimulatedClientCallTest.deliversOnlyRequestedReplies`, `SimulatedClientCallTest.failureDiscardsUnrequestedReplies`
 
 ## Symptom
 
@@ -11,10 +11,10 @@ Two of ten sampled Ratis findings were false. Their causes were fixed, and no ne
 
 ## Cause
 
-`SimulatedClientCall.request` does nothing. The sources of `ratis-grpc` 3.3.1 never turn automatic flow control off, so an open call requests
-every reply. A cancelled call can still get queued replies that gRPC may discard.
+`SimulatedClientCall.request` did nothing. The sources of `ratis-grpc` 3.3.1 never turn automatic flow control off.
 
 ## Fix
 
-None; the test is expected to fail. Which replies gRPC's Netty transport discards at a cancellation was not measured. Discarding more than
-it does would hide real bugs.
+A reply waits for `request`, and a successful end waits for the replies. A failed or cancelled call discards the replies that its
+pending callbacks do not request. In gRPC those requests race with the failure. Which replies its Netty transport discards was not
+measured, so the simulation takes the order with more deliveries.

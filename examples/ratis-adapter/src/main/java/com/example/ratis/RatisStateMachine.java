@@ -47,8 +47,9 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public void pause() {
-    getLifeCycle().transition(State.PAUSING);
-    getLifeCycle().transition(State.PAUSED);
+    if (getLifeCycle().compareAndTransition(State.RUNNING, State.PAUSING)) {
+      getLifeCycle().transition(State.PAUSED);
+    }
   }
 
   @Override

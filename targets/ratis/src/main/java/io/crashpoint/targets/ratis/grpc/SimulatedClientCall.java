@@ -1,6 +1,8 @@
 package io.crashpoint.targets.ratis.grpc;
 
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -19,8 +21,13 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
   private final String methodName;
   private final @Nullable Deadline deadline;
   private final Executor callbackExecutor;
+  private final Queue<R> bufferedReplies = new ArrayDeque<>();
   private ClientCall.Listener<R> listener = new ClientCall.Listener<>() {};
   private boolean requestsEnded;
+  private long permittedMessageCount;
+
+  /** The call of {@code onClose} that waits for {@link #bufferedReplies} to be requested. */
+  private @Nullable Runnable bufferedClose;
 
   /** Set once the listener has thrown. It then gets no further message, and this status. */
   private @Nullable Status listenerFailure;
@@ -50,7 +57,10 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
   }
 
   @Override
-  public void request(int messageCount) {}
+  public void request(int messageCount) {
+    permittedMessageCount += messageCount;
+    deliverReplies();
+  }
 
   @Override
   public boolean isReady() {
@@ -87,11 +97,29 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
   @SuppressWarnings("unchecked") // The server ran the method of this call.
   void receiveMessage(Object message) {
     connection.endpoint.observer.observeReply(message);
+    bufferedReplies.add((R) message);
+    deliverReplies();
+  }
+
+  /** As in gRPC, a reply waits for {@link #request}. The end of the call follows its replies. */
+  private void deliverReplies() {
+    while (permittedMessageCount > 0 && !bufferedReplies.isEmpty()) {
+      permittedMessageCount--;
+      submitReply(bufferedReplies.remove());
+    }
+    if (bufferedClose != null && bufferedReplies.isEmpty()) {
+      Runnable close = bufferedClose;
+      bufferedClose = null;
+      callbackExecutor.execute(close);
+    }
+  }
+
+  private void submitReply(R message) {
     callbackExecutor.execute(
         () -> {
           try {
             if (listenerFailure == null) {
-              listener.onMessage((R) message);
+              listener.onMessage(message);
             }
           } catch (RuntimeException exception) {
             listenerFailure = Status.CANCELLED.withCause(exception);
@@ -102,7 +130,7 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
 
   void closeCall(Status status, Metadata trailers) {
     if (connection.callsById.remove(callId) != null) {
-      callbackExecutor.execute(
+      bufferedClose =
           () -> {
             try {
               listener.onClose(Objects.requireNonNullElse(listenerFailure, status), trailers);
@@ -110,8 +138,29 @@ final class SimulatedClientCall<Q, R> extends ClientCall<Q, R> {
               // gRPC only logs it too.
               connection.endpoint.environment.writeLog("onClose threw " + exception + "\n");
             }
-          });
+          };
+      deliverReplies();
     }
+    if (!status.isOk() && !bufferedReplies.isEmpty()) {
+      discardUnrequestedReplies();
+    }
+  }
+
+  /**
+   * Ends a failed call once its callbacks have stopped requesting replies. In gRPC, those requests
+   * race with the failure, and the order with more deliveries hides no bug in a listener.
+   */
+  private void discardUnrequestedReplies() {
+    int replyCount = bufferedReplies.size();
+    callbackExecutor.execute(
+        () -> {
+          if (bufferedReplies.size() < replyCount) {
+            discardUnrequestedReplies();
+          } else {
+            bufferedReplies.clear();
+            deliverReplies();
+          }
+        });
   }
 
   private void cancelCall(Status status) {
