@@ -78,6 +78,8 @@ final class FixtureBundle {
   static NodeEnvironment createEnvironment(Path dataDirectory, long seed) {
     Map<String, Object> results =
         Map.of(
+            "getNodeId",
+            0,
             "getDataDirectory",
             dataDirectory,
             "getRandom",

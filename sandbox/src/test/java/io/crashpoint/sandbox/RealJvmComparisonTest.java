@@ -69,6 +69,8 @@ class RealJvmComparisonTest {
         "extendFileWhileInterrupted",
         "findCodeSource",
         "readSpecVersion",
+        "readPlatformBeans",
+        "readRegisteredBean",
         "readMissingAttribute"
       })
   void returnsResultOfRealPlatform(String methodName, @TempDir Path directory) throws Exception {
@@ -83,6 +85,9 @@ class RealJvmComparisonTest {
         "useEnumWithLogger",
         "useStateNestedInEnum",
         "registerThroughHelper",
+        "useStateBesideVoidHelper",
+        "useStateBesideRegistry",
+        "readViewOfRegistry",
         "readFieldOfSubclass"
       })
   void initializesClassesOfEachNodeLikeRealJvm(String methodName, @TempDir Path home)
@@ -117,6 +122,9 @@ class RealJvmComparisonTest {
         "sumParallelStreams",
         "waitForFractionalTimeout",
         "awaitLongerUptime",
+        "yieldInFiniteLoop",
+        "readClockInRemoveIf",
+        "readClockInStream",
         "awaitEnqueuedReference"
       })
   void returnsResultOfRealThreads(String methodName) throws Exception {
@@ -141,8 +149,6 @@ class RealJvmComparisonTest {
       strings = {
         "compareSingletonOfEnum",
         "findNameThatEnumStored",
-        "yieldInFiniteLoop",
-        "readClockInRemoveIf",
         "closeChannelOfStream",
         "deserializeMethodReference",
         "serializeHashMap",

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.classes.LoopShapes;
+import io.crashpoint.sandbox.concurrent.SimulatedThread;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.Loops;
 import java.util.ArrayList;
@@ -68,6 +69,7 @@ final class LoopRewriter extends ClassVisitor {
         backEdges.stream()
             .filter(jump -> LoopShapes.isAdvancing(jump, backEdges, instructions))
             .toList();
+    advancingEdges.forEach(jump -> markYields(jump, instructions));
     for (JumpInsnNode jump : backEdges) {
       int cost = (hasCounter(jump) ? -1 : 1) * estimateIterationCost(jump);
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ILOAD, counterSlot));
@@ -82,6 +84,19 @@ final class LoopRewriter extends ClassVisitor {
     }
     instructions.insert(new VarInsnNode(Opcodes.ISTORE, counterSlot));
     instructions.insert(new InsnNode(Opcodes.ICONST_0));
+  }
+
+  private static void markYields(JumpInsnNode backEdge, InsnList instructions) {
+    for (AbstractInsnNode node = backEdge.label; node != backEdge; node = node.getNext()) {
+      if (node instanceof MethodInsnNode call
+          && call.name.equals("yield")
+          && call.owner.equals(Type.getInternalName(SimulatedThread.class))) {
+        instructions.insertBefore(
+            call,
+            new MethodInsnNode(
+                Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "markAdvancing", "()V"));
+      }
+    }
   }
 
   private static boolean hasCounter(JumpInsnNode backEdge) {

@@ -1,29 +1,39 @@
 package io.crashpoint.sandbox.runtime;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.crashpoint.target.NodeEnvironment;
-import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ClassLoadingMXBean;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
+import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
+import java.lang.management.OperatingSystemMXBean;
+import java.lang.management.PlatformManagedObject;
 import java.lang.management.RuntimeMXBean;
 import java.lang.management.ThreadMXBean;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import javax.management.InstanceNotFoundException;
+import java.util.stream.Stream;
+import javax.management.JMException;
 import javax.management.MBeanServer;
-import javax.management.MBeanServerConnection;
-import javax.management.ObjectInstance;
+import javax.management.NotificationBroadcasterSupport;
 import javax.management.ObjectName;
+import javax.management.StandardEmitterMBean;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the queries of memory and of management beans with constants. */
 public final class ManagementCalls {
   private static final long HEAP_BYTES = 1L << 30;
+  private static final MemoryUsage MEMORY_USAGE =
+      new MemoryUsage(HEAP_BYTES, HEAP_BYTES / 2, HEAP_BYTES, HEAP_BYTES);
 
   private static final Map<Class<?>, Object> RESULTS_BY_TYPE =
       Map.ofEntries(
@@ -31,6 +41,7 @@ public final class ManagementCalls {
           Map.entry(boolean.class, false),
           Map.entry(int.class, 1),
           Map.entry(long.class, 1L),
+          Map.entry(double.class, 0.0),
           Map.entry(List.class, List.of()),
           Map.entry(Set.class, Set.of()),
           Map.entry(Map.class, Map.of()));
@@ -45,8 +56,39 @@ public final class ManagementCalls {
           "getVmVendor", "java.vm.vendor",
           "getVmVersion", "java.vm.version");
 
+  private static final Map<String, Object> RESULTS_BY_GETTER =
+      Map.of(
+          "getAvailableProcessors",
+          ProcessCalls.availableProcessors(Runtime.getRuntime()),
+          "getMaxFileDescriptorCount",
+          1L << 20,
+          "getTotalMemorySize",
+          4 * HEAP_BYTES,
+          "getTotalPhysicalMemorySize",
+          4 * HEAP_BYTES,
+          "getFreeMemorySize",
+          2 * HEAP_BYTES,
+          "getFreePhysicalMemorySize",
+          2 * HEAP_BYTES,
+          "getHeapMemoryUsage",
+          MEMORY_USAGE,
+          "getNonHeapMemoryUsage",
+          MEMORY_USAGE);
+
   private static final MBeanServer SERVER =
-      createBean(MBeanServer.class, (proxy, method, arguments) -> callServer(method, arguments));
+      createProxy(
+          MBeanServer.class,
+          (proxy, method, arguments) -> BeanServers.callServer(method, arguments));
+
+  private static final RuntimeMXBean RUNTIME_BEAN =
+      createBean(RuntimeMXBean.class, ManagementFactory.RUNTIME_MXBEAN_NAME, PROPERTIES_BY_GETTER);
+  private static final MemoryMXBean MEMORY_BEAN =
+      createBean(MemoryMXBean.class, ManagementFactory.MEMORY_MXBEAN_NAME, Map.of());
+  private static final OperatingSystemMXBean SYSTEM_BEAN =
+      createBean(
+          UnixOperatingSystemMXBean.class,
+          ManagementFactory.OPERATING_SYSTEM_MXBEAN_NAME,
+          Map.of("getName", "os.name", "getArch", "os.arch", "getVersion", "os.version"));
 
   private ManagementCalls() {}
 
@@ -67,7 +109,7 @@ public final class ManagementCalls {
 
   @Replaces(MemoryMXBean.class)
   public static MemoryUsage getHeapMemoryUsage(MemoryMXBean bean) {
-    return new MemoryUsage(HEAP_BYTES, HEAP_BYTES / 2, HEAP_BYTES, HEAP_BYTES);
+    return MEMORY_USAGE;
   }
 
   @Replaces(MemoryMXBean.class)
@@ -92,57 +134,73 @@ public final class ManagementCalls {
 
   @Replaces(ManagementFactory.class)
   public static RuntimeMXBean getRuntimeMXBean() {
-    return createBean(RuntimeMXBean.class, (proxy, method, arguments) -> queryRuntime(method));
+    return RUNTIME_BEAN;
   }
 
-  /** Returns a bean that behaves like the one from the getter of {@code type} in the factory. */
   @Replaces(ManagementFactory.class)
-  public static <T> T newPlatformMXBeanProxy(
-      MBeanServerConnection connection, String name, Class<T> type) throws IOException {
-    if (!SERVER.getClass().isInstance(connection)) {
-      return ManagementFactory.newPlatformMXBeanProxy(connection, name, type);
-    }
-    return type == RuntimeMXBean.class
-        ? type.cast(getRuntimeMXBean())
-        : ManagementFactory.newPlatformMXBeanProxy(
-            ManagementFactory.getPlatformMBeanServer(), name, type);
+  public static OperatingSystemMXBean getOperatingSystemMXBean() {
+    return SYSTEM_BEAN;
   }
 
-  /** Accepts registrations and forgets them, since the real server would keep every node alive. */
+  /** Returns a server that forwards each call to the one of the calling incarnation. */
   @Replaces(ManagementFactory.class)
   public static MBeanServer getPlatformMBeanServer() {
     return SERVER;
   }
 
-  private static @Nullable Object queryRuntime(Method method) {
+  /** Registers the beans that the getters of {@link ManagementFactory} return to a target. */
+  static void registerPlatformBeans(MBeanServer server) throws JMException {
+    List<PlatformManagedObject> beans = new ArrayList<>(List.of(RUNTIME_BEAN, SYSTEM_BEAN));
+    Stream.of(
+            ThreadMXBean.class,
+            ClassLoadingMXBean.class,
+            CompilationMXBean.class,
+            MemoryPoolMXBean.class,
+            BufferPoolMXBean.class)
+        .forEach(type -> beans.addAll(ManagementFactory.getPlatformMXBeans(type)));
+    for (PlatformManagedObject bean : beans) {
+      server.registerMBean(bean, bean.getObjectName());
+    }
+    server.registerMBean(
+        new StandardEmitterMBean(
+            MEMORY_BEAN, MemoryMXBean.class, true, new NotificationBroadcasterSupport()),
+        MEMORY_BEAN.getObjectName());
+  }
+
+  private static <T> T createBean(
+      Class<T> type, String objectName, Map<String, String> propertiesByGetter) {
+    return createProxy(
+        type,
+        (proxy, method, arguments) ->
+            method.getName().equals("getObjectName")
+                ? new ObjectName(objectName)
+                : queryBean(method, propertiesByGetter));
+  }
+
+  private static @Nullable Object queryBean(Method method, Map<String, String> propertiesByGetter) {
     NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null && method.getName().equals("getUptime")) {
       // A real JVM never reports 0, and libraries divide by the uptime.
       return 1 + environment.getTimeMillis();
     }
-    String property = PROPERTIES_BY_GETTER.get(method.getName());
+    String property = propertiesByGetter.get(method.getName());
     return property == null
-        ? RESULTS_BY_TYPE.get(method.getReturnType())
+        ? RESULTS_BY_GETTER.getOrDefault(
+            method.getName(), RESULTS_BY_TYPE.get(method.getReturnType()))
         : SystemProperties.getProperty(property);
   }
 
-  private static @Nullable Object callServer(Method method, Object[] arguments)
-      throws InstanceNotFoundException {
-    return switch (method.getName()) {
-      case "registerMBean" ->
-          arguments[1] == null
-              ? null
-              : new ObjectInstance((ObjectName) arguments[1], arguments[0].getClass().getName());
-      case "getAttribute", "getAttributes", "getMBeanInfo", "getObjectInstance", "invoke" ->
-          throw new InstanceNotFoundException(
-              arguments[0] + " is not in the simulated MBeanServer");
-      default -> RESULTS_BY_TYPE.get(method.getReturnType());
-    };
-  }
-
-  private static <T> T createBean(Class<T> type, InvocationHandler handler) {
+  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
     return type.cast(
         Proxy.newProxyInstance(
-            ManagementCalls.class.getClassLoader(), new Class<?>[] {type}, handler));
+            ManagementCalls.class.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "equals" -> proxy == arguments[0];
+                  case "hashCode" -> 1;
+                  case "toString" -> type.getName();
+                  default -> handler.invoke(proxy, method, arguments);
+                }));
   }
 }

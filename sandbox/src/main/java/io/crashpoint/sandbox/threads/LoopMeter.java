@@ -38,10 +38,19 @@ final class LoopMeter {
     }
   }
 
-  /** A computation goes on while it has taken more virtual time than a real processor needs. */
   boolean isSliceExhausted() {
-    return sliceCost > COST_PER_SLICE
-        && (totalCost >= computationEndCost || suspendedMicros <= totalCost / COST_PER_MICRO);
+    return sliceCost > COST_PER_SLICE && !isSlowerThanProcessor();
+  }
+
+  /** A computation goes on while it has taken more virtual time than a real processor needs. */
+  private boolean isSlowerThanProcessor() {
+    return totalCost < computationEndCost && suspendedMicros > totalCost / COST_PER_MICRO;
+  }
+
+  /** Charges the microsecond that a real yield takes. Returns whether it suspends the thread. */
+  boolean chargeYield() {
+    totalCost += COST_PER_MICRO;
+    return !isSlowerThanProcessor();
   }
 
   long getCostSinceSuspension() {
