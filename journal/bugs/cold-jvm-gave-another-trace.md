@@ -17,3 +17,6 @@ gave exactly the wrong digest. For SOFAJRaft, a race in class initialization fit
 
 Both races were removed. The bug counts as open because neither cure was shown. A campaign repeats a sample of its runs, and replays
 each finding in a fresh JVM.
+
+An independent model tester failed to reproduce it on 0.3.0. 24 cold campaigns of 24 runs, with 3 parallel tasks, had the results of one
+thread (Ratis, SOFAJRaft and jgroups-raft; JDK 17 and 25). That is too few to exclude a rare race.

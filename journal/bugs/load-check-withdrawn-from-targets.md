@@ -18,3 +18,6 @@ not declare the capability either.
 
 None; the test is expected to fail. While [such runs have no bound](computation-escapes-work-budget.md), the capability would end
 campaigns with an error. `traffic.load_percent` turns the check on. Kafka declares the capability.
+
+With `traffic.load_percent: 100`, 442 random runs on MicroRaft took 303 CPU seconds, and none ended with an error. That is too few to
+exclude the exhausted heap, which took about 2,000 runs.

@@ -9,9 +9,9 @@
 Each of these can give a correct library a violation. The test shows them, and expects its comparison to fail.
 
 An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores
-in such a class is lost, unless it is an enum constant.
+in such a class is lost, unless it is a constant of that enum.
 
-A finite loop with 1,000 calls of `Thread.yield` takes minutes of virtual time.
+An `IdentityHashMap` is not serializable, and a directory stream is no `SecureDirectoryStream`.
 
 Closing the channel of a `FileOutputStream` does not call an overriding `close`. A serializable reference to a redirected
 method cannot be deserialized. A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal
@@ -19,7 +19,8 @@ method cannot be deserialized. A `LinkedHashSet` that holds `List.of(CONSTANT)` 
 
 Reported, but without a test: a thread's `stackSize` is ignored. `Properties` with enum keys has an order that differs
 between JVMs. String concatenation ignores the monitor of a `StringBuffer`, and the iterator of a `Stack` takes the real
-monitor.
+monitor. An access to a mapping beyond its truncated file succeeds. A lambda does not initialize its interface, and `Files.lines`
+ignores interrupts. With `threads=none`, a thread's name stays `main` after `setName`.
 
 ## Cause
 

@@ -68,6 +68,8 @@ class RealJvmComparisonTest {
       strings = {
         "extendFileWhileInterrupted",
         "findCodeSource",
+        "findParentOfCodeSource",
+        "findBeanByInterface",
         "readSpecVersion",
         "readPlatformBeans",
         "readRegisteredBean",
@@ -149,6 +151,9 @@ class RealJvmComparisonTest {
       strings = {
         "compareSingletonOfEnum",
         "findNameThatEnumStored",
+        "findConstantThatOtherEnumStored",
+        "testIdentityMapForSerializable",
+        "testForSecureDirectoryStream",
         "closeChannelOfStream",
         "deserializeMethodReference",
         "serializeHashMap",

@@ -142,6 +142,27 @@ public final class ManagementCalls {
     return SYSTEM_BEAN;
   }
 
+  @Replaces(ManagementFactory.class)
+  public static <T extends PlatformManagedObject> T getPlatformMXBean(Class<T> type) {
+    return replaceBean(type, ManagementFactory.getPlatformMXBean(type));
+  }
+
+  @Replaces(ManagementFactory.class)
+  public static <T extends PlatformManagedObject> List<T> getPlatformMXBeans(Class<T> type) {
+    return ManagementFactory.getPlatformMXBeans(type).stream()
+        .filter(bean -> !(bean instanceof GarbageCollectorMXBean))
+        .map(bean -> replaceBean(type, bean))
+        .toList();
+  }
+
+  private static <T> T replaceBean(Class<T> type, T realBean) {
+    return Stream.of(RUNTIME_BEAN, SYSTEM_BEAN)
+        .filter(type::isInstance)
+        .map(type::cast)
+        .findFirst()
+        .orElse(realBean);
+  }
+
   /** Returns a server that forwards each call to the one of the calling incarnation. */
   @Replaces(ManagementFactory.class)
   public static MBeanServer getPlatformMBeanServer() {
