@@ -1,5 +1,6 @@
-package io.crashpoint.sandbox.runtime;
+package io.crashpoint.sandbox.management;
 
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.target.NodeEnvironment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;

@@ -1,6 +1,10 @@
-package io.crashpoint.sandbox.runtime;
+package io.crashpoint.sandbox.management;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.crashpoint.sandbox.runtime.ProcessCalls;
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SystemProperties;
 import io.crashpoint.target.NodeEnvironment;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ClassLoadingMXBean;
