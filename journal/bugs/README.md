@@ -6,7 +6,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 |---|---|---|
 | [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | open | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | open | `known-bugs/canary-task-ignores-priority/repro` |
-| [Clock reads in `forEach` or `removeIf` become a stall](clock-reads-in-for-each-become-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | none, because neither case was reproduced |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | none, because it would take minutes and depend on the speed of the machine |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | open | `known-bugs/costly-run-is-not-shrunk/repro` |
@@ -16,7 +15,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Another cluster's node directory from before 0.4.0 is accepted](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | none, because a read of freed memory has no defined result, and can crash the JVM |
-| [The simulated gRPC client ignores flow control](grpc-client-ignores-flow-control.md) | open | `SimulatedClientCallTest.deliversOnlyRequestedReplies` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | open | none, because the loop is reported only after 30 minutes |
 | [`check --attach` of a campaign of 0.2.0 writes no `summary.json`](migrated-attach-writes-no-summary.md) | open | `known-bugs/migrated-attach-writes-no-summary/repro` |
@@ -67,9 +65,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
 | [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
 | [A pure helper made a class nested in an enum shared](class-nested-in-enum-shares-node-state.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
+| [Clock reads in `forEach` or `removeIf` become a stall](clock-reads-in-for-each-become-stall.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [`System.nanoTime` did not advance across a sync](clock-stands-still-in-sync.md) | fixed | `ExecutorTasksTest.clockAdvancesAcrossSync` |
 | [A closed directory stream still returned its entries](closed-directory-stream-lists.md) | fixed | `DirectoryStreamTest.iteratesLazilyAsOnTheRealFileSystem` |
 | [The settings in `cluster.json` have no defaults](cluster-settings-have-no-defaults.md) | fixed | `ClusterDirectoryTest.appliesDefaultsOfOmittedSettings`, `namesCauseOfInvalidFile` |
+| [The code source had no parent directory](code-source-has-no-parent.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The code source named a jar that did not exist](code-source-names-missing-jar.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Without `step`, a commit after `stepped_down` needed no quorum](commit-after-step-down-passes-without-steps.md) | fixed | `LeadershipEndTest` |
 | [Concatenating the files of a trace discarded its steps](concatenated-files-ignore-steps.md) | fixed | `TraceReadingTest.ordersConcatenatedFilesByStep` |
@@ -105,6 +105,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One `DSYNC` write made the whole file durable](dsync-write-syncs-whole-file.md) | fixed | `SynchronousWriteTest.syncsOnlyItsOwnPages` |
 | [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
+| [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [What an enum's constructor stored in another class was discarded](enum-registry-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.reportsEscapeIfEnumChangesIsolatedClass` |
 | [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
@@ -140,6 +141,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
 | [A file that grew while it was read was reported as damaged](growing-file-reported-as-damaged.md) | fixed | `TraceReadingTest.stopsAtTheFirstEndOfAGrowingFile` |
+| [The simulated gRPC client ignores flow control](grpc-client-ignores-flow-control.md) | fixed | `SimulatedClientCallTest.deliversOnlyRequestedReplies`, `SimulatedClientCallTest.failureDiscardsUnrequestedReplies` |
 | [The search crashed nodes with `faults.crashes: 0`](guided-runs-ignore-zero-crashes.md) | fixed | `RequiredRunsTest.zeroCrashesTurnGuidedCrashesOff`, `GivenSettingsTest.noStepHasAFaultWhoseCountIsZero` |
 | [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
 | [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
@@ -233,6 +235,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | `StoreFailoverCheck.electsNobodyWhilePromotionIsPaused` |
 | [A node connects to itself on a stopped peer's port](peer-self-connection-blocks-restart.md) | fixed | `PeerConnectionsTest` (the proof of the role `SENDER`) |
 | [17 pipelined requests get no response](pipelined-requests-get-no-response.md) | fixed | `HttpConnectionTest.suspendsReadingAndAnswersAllPipelinedRequests` |
+| [The platform `MBeanServer` found no bean](platform-bean-server-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [Platform beans returned values of the host](platform-beans-leak-host.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Tests with real processes collide on ports](port-probe-fails-concurrent-bind.md) | fixed | `FreePortsTest.neverProbesPortThatAnotherLauncherReserved` |
 | [A preempted pool worker was reported as a deadlock](preempted-pool-worker-called-deadlock.md) | fixed | `SchedulingTest.workerPreemptedInItsQueueIsNoDeadlock` |
 | [The commands of `previous/report.html` failed](previous-report-does-not-replay.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
@@ -240,6 +244,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
 | [`RandomAccessFile.writeLong` was one atomic call](random-access-file-writes-merged.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
+| [The Ratis example threw at a second `pause`](ratis-example-pauses-twice.md) | fixed | `RatisStateMachineTest.toleratesSecondPause`, in `examples/ratis-adapter` |
 | [A failed first read gave another trace on another JDK](read-fault-depends-on-jdk.md) | fixed | `ReplayOutputIT.traceOmitsLengthOfFailedRead` |
 | [An echo of an earlier disk made a confirmed node lost](readded-voters-stop-group.md) | fixed | `LostVoterTest.echoOfEarlierDiskDoesNotMakeConfirmedNodeLost` |
 | [The checker's process id reached the library](real-process-id-leaks.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants`, `HostIndependenceTest.reportsEscape` |
