@@ -1,6 +1,6 @@
 # `--bisect` skips good commits for a poorly shrunk finding
 
-- State: open
+- State: fixed
 - Found by: a benchmark
 - Test: `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit`
 
@@ -14,8 +14,5 @@ A variant passes only if it injects every fault, which becomes unlikely under an
 
 ## Fix
 
-For fault steps it is fixed: a variant may skip them, as it already could beside an addressed fault. Before that, 0 of 1,000
-variants of an unshrunk run with 151 steps passed.
-
-For addressed faults it is open, and the first test is expected to fail. A finding does not say which of its faults the bug needs,
-so a variant that misses one has tested nothing. Counting it as a pass could call a bad commit good.
+A variant may skip fault steps. One that has no call left for an addressed fault is drawn again, up to eight times, which costs runs.
+Counting it as a pass could call a bad commit good, so a finding with very many faults can still skip a commit.

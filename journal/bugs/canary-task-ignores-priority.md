@@ -1,8 +1,8 @@
 # A night's canary search does not give up its thread
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/canary-task-ignores-priority/repro`
+- Test: `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks`
 
 ## Symptom
 
@@ -14,5 +14,4 @@ Only the tasks of a series are preempted. The canary's search is one task, and h
 
 ## Fix
 
-None. Preempting it would discard its work, so frequent checks could keep it from ever ending. It would have to become many tasks.
-It holds one thread of the fleet, and changes no verdict.
+The canary's search is a sequence of tasks with at most eight runs each. It costs a merge for each task, and the canary stays loaded.

@@ -1,8 +1,8 @@
 # A very costly run is reported unshrunk
 
-- State: open
+- State: fixed
 - Found by: a benchmark
-- Test: `known-bugs/costly-run-is-not-shrunk/repro`
+- Test: `RegressionScriptsIT`
 
 ## Symptom
 
@@ -14,5 +14,4 @@ The shrinker makes no trial if one run exceeds its budget of about ten CPU secon
 
 ## Fix
 
-None; the test is expected to fail. Any bound leaves some run unshrunk. A minimum number of trials was not added, because it would
-multiply the time of the costliest Shrink tasks, and a task that times out reports no finding at all.
+The budget is at least six runs of the example, so shrinking a costly run takes that much longer.

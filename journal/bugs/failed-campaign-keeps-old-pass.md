@@ -16,5 +16,4 @@ violations were ignored.
 ## Fix
 
 The earlier reports move away after the files are read, and before any run. A sample that fails joins the corpus, so that the
-campaign reports it with its seed. A refused option, file or jar still leaves the directory as it is, so that a typing error does
-not displace a report.
+campaign reports it with its seed.

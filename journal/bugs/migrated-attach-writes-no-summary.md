@@ -1,8 +1,8 @@
 # `check --attach` of a campaign of 0.2.0 writes no `summary.json`
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/migrated-attach-writes-no-summary/repro`
+- Test: `RegressionScriptsIT`
 
 ## Symptom
 
@@ -14,5 +14,4 @@ In 0.2.0 the client wrote the other files, and the ledger stored only the report
 
 ## Fix
 
-None. The summary needs the shrunk findings and the checks, which that ledger lacks, and a partial one would be taken for a
-baseline. Exit status 3 would hide a verdict that is right. The command says that only the report exists.
+The client writes a summary with the verdict and the run count. It has no list of findings, which that ledger lacks, so it is refused as a baseline.

@@ -1,8 +1,8 @@
 # A slow run of a correct library ends the campaign with an error
 
-- State: open
+- State: fixed
 - Found by: a benchmark
-- Test: none, because it would take minutes and depend on the speed of the machine
+- Test: `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout`
 
 ## Symptom
 
@@ -16,5 +16,5 @@ computation, and a campaign waits only about a minute after its time limit.
 
 ## Fix
 
-None. Discarding the run would also discard one that hangs, which is a false pass. A campaign with `--runs` and no time limit
-allows a run 30 minutes.
+Each storage call or probe restarts the timeout, locally and on a fleet. A slow run thus delays the verdict, up to the limit on one run.
+The storage calls within one probe, or within the replays of a violation, do not count. The original case was not repeated.

@@ -14,5 +14,5 @@ The jar whose name sorts first supplied each class. Only `--library` was checked
 
 ## Fix
 
-`adapter/`, `library/` and the library of a JUnit test get the same check, and the error names the jars. `dependencies/` does
-not, because unrelated jars there often repeat a class.
+`adapter/`, `library/` and the library of a JUnit test get the same check, and the error names the jars. `dependencies/` has
+[its own check](stale-dependency-hides-new-one.md).

@@ -17,5 +17,4 @@ Earlier findings were compared only with confirmed findings. A failed shrink tas
 
 They are compared with the findings of every search and rerun, from `CampaignState.listObservedIds`.
 
-An unconfirmed violation has no file, so the finding is carried with its earlier scenario. A later campaign whose own search misses the
-signature marks it `fixed`, as it would without the campaign in between.
+Such a finding is carried with the unshrunk scenario of the run that showed it. With its earlier one, the next campaign marked it `fixed`.

@@ -1,18 +1,9 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.campaign.library.Build;
-import io.crashpoint.explorer.execution.RunExecutor;
-import io.crashpoint.explorer.execution.SearchTaskRunner;
-import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.model.Verdict;
-import io.crashpoint.report.Check;
-import io.crashpoint.report.Formats;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -55,49 +46,17 @@ public record Canary(String name, Path source) {
   }
 
   /**
-   * Runs the campaign of {@code inputs} on the canary, on this thread, until its first violation
-   * that is not muted. It also replaces each earlier build, whose bugs would catch any canary.
+   * Returns {@code bundle} with the canary. It also replaces each earlier build, whose bugs would
+   * catch any canary.
    */
-  public Check checkCampaign(TargetBundle bundle, CampaignInputs inputs) {
-    CampaignConfig config =
-        inputs.config().withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);
+  public TargetBundle createBundle(TargetBundle bundle) {
     List<Path> earlierJars = Collections.nCopies(bundle.listEarlierBundles().size(), source);
-    try (Build build =
-        Build.loadBuild(bundle.withEarlierJars(earlierJars).withLibraryJars(List.of(source)))) {
-      CampaignTotals totals =
-          new SearchTaskRunner(
-                  config, new RunExecutor(build.createCampaign(config), build.target()))
-              .runSearch(
-                  new SearchTaskRunner.Host() {
-                    @Override
-                    public boolean isFinal(RunFinding finding) {
-                      return !inputs.isMuted(finding);
-                    }
-                  });
-      FindingGroup group =
-          totals.getFindingGroups().stream()
-              .filter(found -> !inputs.isMuted(found.example()))
-              .findFirst()
-              .orElse(null);
-      if (group == null) {
-        return Check.createRequirement(
-            "canary",
-            false,
-            name + " was not caught in " + Formats.formatCount(totals.getCompletedCount(), "run"));
-      }
+    return bundle.withEarlierJars(earlierJars).withLibraryJars(List.of(source));
+  }
 
-      return Check.createRequirement(
-          "canary",
-          true,
-          name
-              + " was caught by "
-              + group.violation().rule().getId()
-              + " after "
-              + Formats.formatCount(group.firstRunId() + 1, "run"));
-    } catch (IllegalArgumentException exception) {
-      return new Check(
-          "canary", Verdict.ERROR, name + " could not be run: " + exception.getMessage());
-    }
+  /** Returns the configuration of the canary's search in the campaign of {@code inputs}. */
+  public static CampaignConfig createConfig(CampaignInputs inputs) {
+    return inputs.config().withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);
   }
 
   /** Returns {@link #source} if it is a jar; else builds that patch of the mutant catalogue. */

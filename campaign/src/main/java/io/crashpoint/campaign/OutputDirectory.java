@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * report, and summary.json last.
  */
 public final class OutputDirectory implements Closeable {
-  static final String SUMMARY = "summary.json";
+  public static final String SUMMARY = "summary.json";
   static final String RUNS = "runs.ndjson";
   public static final String HTML = "report.html";
   static final String JUNIT = "junit.xml";
@@ -68,7 +68,7 @@ public final class OutputDirectory implements Closeable {
     if (lock == null) {
       lock = new OutputLock(path, /* reserved= */ false);
     }
-    ReportArchive.archiveReport(path, inputPaths, backupDirectory);
+    ReportArchive.clearDirectory(path, inputPaths, backupDirectory);
     FileManifest manifest = new FileManifest(path);
     manifest.addGrowingFile(RUNS);
     manifest.writeTo(path);
@@ -76,8 +76,20 @@ public final class OutputDirectory implements Closeable {
     runWriter = Files.newBufferedWriter(path.resolve(RUNS));
   }
 
-  public boolean hasStartedCampaign() {
-    return runWriter != null;
+  /**
+   * Moves a finished report to previous/, as {@link #startCampaign} does, and changes nothing else.
+   */
+  public void archiveReport(Collection<Path> inputPaths) throws IOException {
+    if (lock != null) {
+      ReportArchive.archiveReport(path, inputPaths, backupDirectory);
+    }
+  }
+
+  /** Does the same for a command that has failed before it knew its inputs. It deletes no file. */
+  public void archiveWithUnknownInputs() throws IOException {
+    if (lock != null) {
+      ReportArchive.archiveWithUnknownInputs(path, backupDirectory);
+    }
   }
 
   /** Keeps other campaigns out after {@link #close}, for as long as {@code process} runs. */
@@ -91,8 +103,8 @@ public final class OutputDirectory implements Closeable {
   }
 
   /**
-   * Returns the directory that holds the reports of {@code baseline}. An interrupted campaign whose
-   * {@code output} is its own baseline has already moved them.
+   * Returns the directory that holds the reports of {@code baseline}. If that is {@code output},
+   * they may already be in previous/.
    */
   public static Path locateBaseline(Path baseline, Path output) throws IOException {
     Path previous = output.resolve(ReportArchive.PREVIOUS);

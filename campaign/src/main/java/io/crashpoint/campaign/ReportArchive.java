@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,37 +50,75 @@ final class ReportArchive {
   private ReportArchive() {}
 
   /** Leaves no file with a report's name in {@code directory}, except for {@code inputPaths}. */
+  static void clearDirectory(Path directory, Collection<Path> inputPaths, Path backupDirectory)
+      throws IOException {
+    archiveReport(directory, inputPaths, backupDirectory);
+    FileManifest manifest = new FileManifest(directory);
+    List<String> names = listReportNames(directory, manifest, List.of());
+    manifest.removeFiles(
+        excludeInputs(directory, names, findRealPaths(inputPaths)), backupDirectory);
+  }
+
+  /** Moves a finished report. Those of its files that are among {@code inputPaths} also stay. */
   static void archiveReport(Path directory, Collection<Path> inputPaths, Path backupDirectory)
       throws IOException {
-    Set<Path> realInputs = new HashSet<>();
-    for (Path path : inputPaths) {
-      findRealPath(path).ifPresent(realInputs::add);
+    List<String> names = listFinishedReport(directory, new FileManifest(directory));
+    if (names.isEmpty()) {
+      return;
     }
-    FileManifest manifest = new FileManifest(directory);
-    List<String> finishedNames = listFinishedReport(directory, manifest);
-    if (!finishedNames.isEmpty()) {
-      Path previous = directory.resolve(PREVIOUS);
-      FileManifest older = new FileManifest(previous);
-      List<String> olderNames = listReportNames(previous, older, finishedNames);
-      rejectReplacedInput(previous, realInputs);
-      for (String name : olderNames) {
-        rejectReplacedInput(previous.resolve(name), realInputs);
-      }
-      older.removeFiles(olderNames, backupDirectory.resolve(PREVIOUS));
-      manifest.writeTo(previous);
-      for (int index = finishedNames.size() - 1; index >= 0; index--) {
-        String name = finishedNames.get(index);
-        try (InputStream content = Files.newInputStream(directory.resolve(name))) {
-          DurableFiles.writeFile(previous.resolve(name), content, FileManifest.TEMPORARY_NAME);
-        }
-      }
-      for (String name : excludeInputs(directory, finishedNames, realInputs)) {
-        DurableFiles.moveFile(directory.resolve(name), previous.resolve(name));
+    Set<Path> realInputs = findRealPaths(inputPaths);
+    Path previous = directory.resolve(PREVIOUS);
+    FileManifest older = new FileManifest(previous);
+    List<String> olderNames = listReportNames(previous, older, names);
+    rejectReplacedInput(previous, realInputs);
+    for (String name : olderNames) {
+      rejectReplacedInput(previous.resolve(name), realInputs);
+    }
+    older.removeFiles(olderNames, backupDirectory.resolve(PREVIOUS));
+    transferReport(directory, names, excludeInputs(directory, names, realInputs));
+  }
+
+  /**
+   * Moves a finished report for a command whose inputs are unknown. Any finding or jar may be one,
+   * so those also stay, and the report in previous/ moves to {@code backupDirectory}.
+   */
+  static void archiveWithUnknownInputs(Path directory, Path backupDirectory) throws IOException {
+    List<String> names = listFinishedReport(directory, new FileManifest(directory));
+    if (names.isEmpty()) {
+      return;
+    }
+    Path previous = directory.resolve(PREVIOUS);
+    for (String name : listReportNames(previous, new FileManifest(previous), names)) {
+      if (Files.exists(previous.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
+        DurableFiles.moveFile(
+            previous.resolve(name), backupDirectory.resolve(PREVIOUS).resolve(name));
       }
     }
-    manifest.removeFiles(
-        excludeInputs(directory, listReportNames(directory, manifest, List.of()), realInputs),
-        backupDirectory);
+    transferReport(directory, names, names.stream().filter(REPORT_NAMES::contains).toList());
+  }
+
+  /** Copies the files {@code names} to previous/, and then removes {@code movedNames}. */
+  private static void transferReport(Path directory, List<String> names, List<String> movedNames)
+      throws IOException {
+    Path previous = directory.resolve(PREVIOUS);
+    new FileManifest(directory).writeTo(previous);
+    for (int index = names.size() - 1; index >= 0; index--) {
+      String name = names.get(index);
+      try (InputStream content = Files.newInputStream(directory.resolve(name))) {
+        DurableFiles.writeFile(previous.resolve(name), content, FileManifest.TEMPORARY_NAME);
+      }
+    }
+    for (String name : movedNames) {
+      DurableFiles.moveFile(directory.resolve(name), previous.resolve(name));
+    }
+  }
+
+  private static Set<Path> findRealPaths(Collection<Path> paths) throws IOException {
+    Set<Path> realPaths = new HashSet<>();
+    for (Path path : paths) {
+      findRealPath(path).ifPresent(realPaths::add);
+    }
+    return realPaths;
   }
 
   private static void rejectReplacedInput(Path path, Set<Path> realInputs) throws IOException {
@@ -128,11 +167,12 @@ final class ReportArchive {
         buildId == null ? List.of() : listFiles(directory, SavedBuilds.formatDirectory(buildId));
     List<String> names = new ArrayList<>();
     for (String name : listReportNames(directory, manifest, jarNames)) {
-      // The baseline needs each of its findings, even an edited one.
-      boolean isFinding =
-          manifest.listNames().contains(name) && name.startsWith(OutputDirectory.FINDINGS);
+      // A baseline needs its corpus and each of its findings, even if they are edited.
+      boolean isBaselineInput =
+          manifest.listNames().contains(name)
+              && (name.startsWith(OutputDirectory.FINDINGS) || name.equals(CorpusFile.NAME));
       if (Files.isRegularFile(directory.resolve(name))
-          && (!listed || isFinding || manifest.isUnmodified(name))) {
+          && (!listed || isBaselineInput || manifest.isUnmodified(name))) {
         names.add(name);
       }
     }

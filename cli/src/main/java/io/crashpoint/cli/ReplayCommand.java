@@ -5,11 +5,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.DiskExport;
 import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.finding.BisectCheck;
+import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReplayCommands;
@@ -211,6 +213,12 @@ final class ReplayCommand implements Callable<Integer> {
             .forEach(specification.commandLine().getErr()::println);
       }
       Evidence evidence = runScenario(build, scenario);
+      if (inconclusiveReason == null
+          && isFile
+          && snapshotBytes == null
+          && evidence.outcome().verdict() == Verdict.PASS) {
+        inconclusiveReason = FindingRerun.findRecurrence(build, config).orElse(null);
+      }
       RunOutcome outcome =
           inconclusiveReason == null
               ? evidence.outcome()
@@ -231,16 +239,7 @@ final class ReplayCommand implements Callable<Integer> {
                   ? formatJson(
                       build, config.finding().get("id"), evidence, outcome, sameBuild, later)
                   : formatText(build, evidence, outcome, command, later));
-      if (isFile
-          && !json
-          && !config.finding().isEmpty()
-          && evidence.outcome().violation() == null) {
-        specification
-            .commandLine()
-            .getErr()
-            .println(
-                "note: the finding did not recur in this one run; check --baseline or saved_findings also tries the neighbouring crash points");
-      }
+
       return ExitStatus.convertVerdict(outcome.verdict());
     }
   }

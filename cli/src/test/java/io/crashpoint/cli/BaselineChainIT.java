@@ -1,6 +1,7 @@
 package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
@@ -130,6 +131,9 @@ class BaselineChainIT {
         .map(EarlierFinding::status)
         .containsExactly(FindingStatus.ONGOING);
     assertThat(finding.file()).exists();
+    assertThat(runCampaign(IDLE, false, task -> false).findings())
+        .map(ReportedFinding::getId)
+        .containsExactly(finding.getId());
   }
 
   @Test
@@ -203,6 +207,33 @@ class BaselineChainIT {
             "crashpoint", null, List.of(), new TreeMap<>(Map.of("raft.mode", "fast")));
 
     assertThat(runCampaign(IDLE, false, task -> false).getVerdict()).isEqualTo(Verdict.ERROR);
+  }
+
+  @Test
+  void aWorkerWithOtherSystemPropertiesPassesItsTaskOn() throws Exception {
+    commands =
+        new ReplayCommands(
+            "crashpoint", null, List.of(), new TreeMap<>(Map.of("raft.mode", "fast")));
+    TaskContext context =
+        new TaskContext() {
+          @Override
+          public boolean isStopRequested() {
+            return false;
+          }
+
+          @Override
+          public void startStep(String description) {}
+
+          @Override
+          public void rejectMachine(String reason) throws IOException {
+            throw new IOException(reason);
+          }
+        };
+    try (var executor = new CampaignTaskExecutor(build, readInputs(IDLE, null, false))) {
+      assertThatThrownBy(
+              () -> executor.executeTask(new CampaignTask.Repeat(List.of()), context, () -> false))
+          .hasMessageContaining("raft.mode");
+    }
   }
 
   private CampaignInputs readInputs(String text, Duration timeLimit, boolean failFast)

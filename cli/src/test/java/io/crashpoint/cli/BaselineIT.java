@@ -144,7 +144,7 @@ class BaselineIT {
             .asText();
     // Before the write nothing is lost; the bug shows one storage call later.
     Path moved = launcher.writeFile("saved/moved.yaml", CRASH.formatted(id, "log/N.log", "write"));
-    launcher.runCommand("replay", moved, "--library", mutant).assertStatus(0);
+    launcher.runCommand("replay", moved, "--library", mutant).assertStatus(3);
     launcher.writeFile(
         "saved/unreached.yaml", CRASH.formatted("double-vote-000000", "no-such-file", "write"));
     Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: saved");

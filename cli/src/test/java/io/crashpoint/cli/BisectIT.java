@@ -28,12 +28,7 @@ class BisectIT {
             .toList()
             .toString();
 
-    Launcher.Result result = runBisect(HEADER + "steps: [elect]\naddressed_faults: " + faults);
-
-    ExpectedFailure.expectFailure(
-        "bisect-skips-poorly-shrunk-finding",
-        "variants of its scenario pass",
-        () -> result.assertStatus(0));
+    runBisect(HEADER + "steps: [elect]\naddressed_faults: " + faults).assertStatus(0);
   }
 
   @Test

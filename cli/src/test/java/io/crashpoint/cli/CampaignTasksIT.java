@@ -265,4 +265,42 @@ class CampaignTasksIT {
                   List.of("seed " + result.seed() + " gave another trace digest")));
     }
   }
+
+  @Test
+  void aCanaryIsSearchedInSeveralTasks() throws Exception {
+    Path library = TargetBundle.locate(Main.getHome(), "raft", List.of()).libraryJars().get(0);
+    String text = "steps: [elect]\nstrategy: random\nruns: 1\nrequire: {canary: " + library + "}";
+    List<Long> taskIds = new ArrayList<>();
+    ShuffledHost host = createHost();
+    host.outcomeMapper =
+        outcome -> {
+          taskIds.add(outcome.task().id());
+          return List.of(outcome);
+        };
+
+    FleetCampaign.Result result = runCampaign(host, ConfigReader.parse("test", text));
+
+    assertThat(result.terminalReport()).contains("was not caught in 1,000 runs");
+    assertThat(taskIds).doesNotHaveDuplicates().hasSizeGreaterThan(100);
+  }
+
+  @Test
+  void aLateResultOfAFailedTaskAddsItsFindings() throws Exception {
+    ShuffledHost host = createHost();
+    host.outcomeMapper =
+        outcome ->
+            outcome.task().id() == 0
+                ? List.of(
+                    new TaskOutcome.Failed(outcome.task(), "out of memory", ""),
+                    new TaskOutcome.Late(outcome.task(), outcome.summary()))
+                : List.of(outcome);
+
+    FleetCampaign.Result result =
+        runCampaign(
+            host,
+            ConfigReader.parse("test", BaselineChainIT.LOG_CRASH),
+            Launcher.buildMutant("ack-before-log-sync"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+  }
 }

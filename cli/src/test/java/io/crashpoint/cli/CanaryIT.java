@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.campaign.task.CampaignTask;
-import io.crashpoint.campaign.task.CampaignTaskExecutor;
-import io.crashpoint.campaign.task.TaskOutput;
+import io.crashpoint.campaign.local.LocalCampaign;
+import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.task.TaskContext;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,14 +50,16 @@ class CanaryIT {
             null,
             false);
 
-    try (Build build = Build.loadBuild(bundle);
-        var executor = new CampaignTaskExecutor(build, InputReader.readInputs(build, request))) {
-      TaskOutput output =
-          executor
-              .executeTask(new CampaignTask.CheckCanary(), TaskContext.NONE, () -> false)
-              .output();
+    try (Build build = Build.loadBuild(bundle)) {
+      CampaignReport report =
+          new LocalCampaign(
+                  build, InputReader.readInputs(build, request), 1, progress -> {}, lines -> {})
+              .runCampaign(null);
 
-      assertThat(((TaskOutput.Checked) output).check().detail()).contains(expectedDetail);
+      assertThat(report.checks())
+          .filteredOn(check -> check.name().equals("canary"))
+          .singleElement()
+          .satisfies(check -> assertThat(check.detail()).contains(expectedDetail));
     }
   }
 }

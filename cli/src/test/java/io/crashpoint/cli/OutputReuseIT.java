@@ -12,6 +12,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The start of a campaign in an output directory that holds a finished report. */
 class OutputReuseIT {
@@ -96,5 +98,29 @@ class OutputReuseIT {
   private void assertInputsExist() {
     assertThat(directory.resolve("out").resolve(FINDING)).exists();
     assertThat(directory.resolve("out").resolve(JAR)).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missing.yaml", "--unknown", "--seed", "--runs=x", "--baseline=missing"})
+  void refusedInputArchivesTheReport(String argument) {
+    new Launcher(directory)
+        .runCommand("check", argument, "--output", "out", "--library", "out/" + JAR)
+        .assertStatus(2);
+
+    assertThat(directory.resolve("out/summary.json")).doesNotExist();
+    assertThat(directory.resolve("out/previous/summary.json")).hasContent(SUMMARY);
+    assertThat(directory.resolve("out/previous").resolve(FINDING)).exists();
+    assertThat(directory.resolve("out").resolve(JAR)).exists();
+  }
+
+  @Test
+  void refusedInputDeletesNoFileThatMayBeAnInput() throws IOException {
+    writeReport();
+    new Launcher(directory)
+        .runCommand("check", "out/previous/" + FINDING, "--runs=x", "--output", "out")
+        .assertStatus(2);
+
+    assertThat(directory.resolve("out"))
+        .isDirectoryRecursivelyContaining("glob:**/replaced-*/previous/" + FINDING);
   }
 }

@@ -157,6 +157,23 @@ class ReplayIT {
         .contains("chunks of a snapshot from 1 to 2");
   }
 
+  @Test
+  void findingThatRecursOnlyWithAnotherTimingIsNoPass() throws IOException {
+    Path file =
+        launcher.writeFile(
+            "retimed.yaml",
+            """
+ finding: {id: durable-entry-lost-000001, rule: durable-entry-lost}
+ scenario_seed: 1
+ steps: [{elect: A}, {write: 4}]
+ addressed_faults: [{node: B, phase: follower, role: log/N.log, call: write, occurrence: 1}]
+ """);
+
+    assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(3).output())
+        .contains("still shows the finding");
+    launcher.runCommand("replay", file).assertStatus(0);
+  }
+
   private static Path getFindingFile() {
     return directory.resolve(OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml");
   }

@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.model.Answer;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -69,7 +70,9 @@ public final class TestResults {
         CrashPointCounts.ZERO,
         features.stream().mapToLong(Feature::toKey).toArray(),
         candidates,
-        null,
+        task.schedule().faults().isEmpty() || verdict != Verdict.PASS
+            ? null
+            : new RecoveryAnswer(Answer.CORRECT, Answer.CORRECT, false, "A B C"),
         0,
         RunFeedback.NONE);
   }

@@ -3,6 +3,7 @@ package io.crashpoint.junit;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
+import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.campaign.output.DurableFiles;
@@ -27,6 +28,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -136,6 +138,10 @@ public final class Crashpoint implements AutoCloseable {
       throw new ViolationError(violation, file);
     } else if (outcome.verdict() != Verdict.PASS) {
       throw new IllegalStateException(file + " is undecided: " + outcome.message());
+    }
+    Optional<String> recurrence = FindingRerun.findRecurrence(build, ConfigReader.read(file));
+    if (recurrence.isPresent()) {
+      throw new IllegalStateException(file + " is undecided: " + recurrence.get());
     }
     return outcome;
   }

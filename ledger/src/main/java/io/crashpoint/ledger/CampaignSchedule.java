@@ -2,8 +2,8 @@ package io.crashpoint.ledger;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.crashpoint.task.Task;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +30,22 @@ final class CampaignSchedule {
   byte @Nullable [] seriesInput;
   long nextSeriesId = Task.FIRST_SERIES_ID;
 
-  /** The workers whose own fault has ended an attempt since the last result or merge. */
-  Set<String> faultyWorkerIds = new TreeSet<>();
+  /**
+   * The workers whose own fault has ended an attempt since the last result or merge, each with the
+   * {@link #workerFaultCount} after its newest fault.
+   */
+  Map<String, Long> faultNumbersByWorker = new TreeMap<>();
 
   /** The message of the newest such fault. */
   String workerFault = "";
 
   long workerFaultCount;
+
+  /** See {@link CampaignStatus.Activity#retriedFaultNumber}. */
+  long retriedFaultNumber;
+
+  /** The attempts that exhausted a small heap after every worker in contact had had a fault. */
+  int heapRetryCount;
 
   /** Until then, on the clock of {@link Scheduler}, faulty workers prefer other campaigns. */
   long backoffEndsAt;
@@ -65,7 +74,7 @@ final class CampaignSchedule {
   void recordWorkerFault(String workerId, String message, long clockMillis) {
     workerFault = message;
     workerFaultCount++;
-    if (!faultyWorkerIds.add(workerId)) {
+    if (faultNumbersByWorker.put(workerId, workerFaultCount) != null) {
       backoffEndsAt = clockMillis + FAULT_BACKOFF_MILLIS;
     }
   }

@@ -34,6 +34,8 @@ public record CampaignStatus(
    * @param workerFault the newest fault if each of those has had one since the last result;
    *     otherwise empty
    * @param workerFaultCount the attempts that a fault of their worker has ended
+   * @param retriedFaultNumber the lowest number, counted from 1, of the newest fault of a worker
+   *     that holds a task
    */
   public record Activity(
       long elapsedMillis,
@@ -44,5 +46,6 @@ public record CampaignStatus(
       int workerCount,
       int fleetSize,
       String workerFault,
-      long workerFaultCount) {}
+      long workerFaultCount,
+      long retriedFaultNumber) {}
 }

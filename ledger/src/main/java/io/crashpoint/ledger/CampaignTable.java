@@ -179,10 +179,11 @@ public final class CampaignTable {
             schedule.retriedTaskCount,
             row.getInt("worker_count"),
             row.getInt("fleet_size"),
-            schedule.faultyWorkerIds.size() >= Math.max(1, row.getInt("fleet_size"))
+            schedule.faultNumbersByWorker.size() >= Math.max(1, row.getInt("fleet_size"))
                 ? schedule.workerFault
                 : "",
-            schedule.workerFaultCount),
+            schedule.workerFaultCount,
+            schedule.retriedFaultNumber),
         Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class),
         outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class));
   }

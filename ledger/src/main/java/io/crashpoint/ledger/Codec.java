@@ -40,6 +40,7 @@ public final class Codec {
   @JsonSubTypes({
     @JsonSubTypes.Type(TaskOutcome.Completed.class),
     @JsonSubTypes.Type(TaskOutcome.Failed.class),
+    @JsonSubTypes.Type(TaskOutcome.Late.class),
     @JsonSubTypes.Type(TaskOutcome.Conflict.class)
   })
   private interface OutcomeTypes {}

@@ -19,10 +19,12 @@ public record Completion(
     @Nullable Failure failure) {
   /** What ended an attempt without a result. */
   public enum Cause {
-    /** The task, as far as the worker can tell. Only this counts against the task. */
+    /** The task, as far as the worker can tell. */
     TASK,
     /** A fault of the worker, such as a full disk. */
     WORKER,
+    /** The task alone exhausted a heap that is too small for the largest runs. */
+    SMALL_HEAP,
     /** Another task, whose JVM the worker ended, or another attempt that replaces this one. */
     OTHER_TASK
   }

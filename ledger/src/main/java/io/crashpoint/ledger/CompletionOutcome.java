@@ -6,7 +6,9 @@ public enum CompletionOutcome {
   STORED,
   /** An equal result was stored already. */
   DUPLICATE,
-  /** Another result was stored already, although neither execution was stopped. */
+  /**
+   * Another result was stored already, although neither execution was stopped or skipped a step.
+   */
   CONFLICT,
   /** It is a failure, which has ended its lease. */
   FAILED,

@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
  * arrived. The first result of a task wins, whether or not its lease has ended.
  */
 final class RequestRecorder {
+  /** The retries of a campaign, during which a worker with a larger heap can join. */
+  private static final int MAX_HEAP_RETRY_COUNT = 5;
+
   private record FinishedTask(
       TaskKey key, TaskTable.State state, long digest, boolean stopped, byte[] input) {}
 
   private final Transaction transaction;
   private final Map<String, RunningCampaign> campaigns;
+  private final WorkerTable workers;
   private final long clockMillis;
   private final Map<TaskKey, OpenTask> openTasks = new HashMap<>();
   private final Map<TaskKey, FinishedTask> finishedTasks = new HashMap<>();
@@ -33,9 +37,13 @@ final class RequestRecorder {
   private final Map<OpenTask, MergeResult> merges = new LinkedHashMap<>();
 
   RequestRecorder(
-      Transaction transaction, Map<String, RunningCampaign> campaigns, long clockMillis) {
+      Transaction transaction,
+      Map<String, RunningCampaign> campaigns,
+      WorkerTable workers,
+      long clockMillis) {
     this.transaction = transaction;
     this.campaigns = campaigns;
+    this.workers = workers;
     this.clockMillis = clockMillis;
   }
 
@@ -137,7 +145,8 @@ final class RequestRecorder {
     return current;
   }
 
-  private CompletionOutcome recordCompletion(String workerId, Completion completion) {
+  private CompletionOutcome recordCompletion(String workerId, Completion completion)
+      throws SQLException {
     OpenTask task = findOpenTask(completion.lease());
     TaskResult result = completion.result();
     Completion.Failure failure = completion.failure();
@@ -151,50 +160,66 @@ final class RequestRecorder {
       // The later attempt makes these runs and further ones, which this result would displace.
       return CompletionOutcome.IGNORED;
     }
-    getCampaign(task).schedule.faultyWorkerIds.clear();
+    getCampaign(task).schedule.faultNumbersByWorker.clear();
     openTasks.remove(task.key);
     if (result == null) {
       merges.put(task, Objects.requireNonNull(completion.merge()));
     } else {
-      getCampaign(task).addResult(task, workerId, result);
+      TaskTable.State state =
+          completion.lease().failedSteps().isEmpty()
+              ? TaskTable.State.COMPLETED
+              : TaskTable.State.PARTIAL;
+      getCampaign(task).addResult(task, workerId, state, result);
       finishedTasks.put(
           task.key,
-          new FinishedTask(
-              task.key, TaskTable.State.COMPLETED, result.digest(), result.stopped(), task.input));
+          new FinishedTask(task.key, state, result.digest(), result.stopped(), task.input));
     }
     return CompletionOutcome.STORED;
   }
 
   private CompletionOutcome recordFailure(
-      OpenTask task, String workerId, Lease lease, Completion.Failure failure) {
+      OpenTask task, String workerId, Lease lease, Completion.Failure failure) throws SQLException {
     if (!task.workerId.equals(workerId) || task.attemptCount != lease.attempt()) {
       return CompletionOutcome.IGNORED;
     }
     unreportedTasks.remove(task);
     task.releaseLease();
     changedTasks.add(task);
-    if (failure.cause() == Completion.Cause.TASK) {
+    CampaignSchedule schedule = getCampaign(task).schedule;
+    boolean noWorkerHasHeap =
+        failure.cause() == Completion.Cause.SMALL_HEAP
+            && schedule.faultNumbersByWorker.size() >= workers.countWorkers().workerCount();
+    schedule.heapRetryCount += noWorkerHasHeap ? 1 : 0;
+    if (failure.cause() == Completion.Cause.TASK
+        || (noWorkerHasHeap && schedule.heapRetryCount > MAX_HEAP_RETRY_COUNT)) {
       task.countFailure(workerId, failure);
-    } else if (failure.cause() == Completion.Cause.WORKER) {
-      getCampaign(task).schedule.recordWorkerFault(workerId, failure.message(), clockMillis);
+    } else if (failure.cause() != Completion.Cause.OTHER_TASK) {
+      schedule.recordWorkerFault(workerId, failure.message(), clockMillis);
     }
     return CompletionOutcome.FAILED;
   }
 
   private CompletionOutcome compareResult(Lease lease, TaskResult result) {
     FinishedTask stored = finishedTasks.get(lease.getKey());
-    if (stored == null
-        || stored.state() == TaskTable.State.FAILED
-        || !Arrays.equals(stored.input(), lease.task().input())) {
+    if (stored == null || !Arrays.equals(stored.input(), lease.task().input())) {
+
       return CompletionOutcome.IGNORED;
     }
-    if (stored.digest() == result.digest()) {
+    boolean failed = stored.state() == TaskTable.State.FAILED;
+    if (!failed && stored.digest() == result.digest()) {
       return CompletionOutcome.DUPLICATE;
     }
-    if (stored.stopped() || result.stopped()) {
+    RunningCampaign campaign = campaigns.get(lease.campaignId());
+    if (failed || stored.state() == TaskTable.State.PARTIAL) {
+      // The result may hold a violation of a run that the stored outcome has as an error.
+      if (campaign != null) {
+        campaign.addLateResult(stored.key(), result);
+      }
       return CompletionOutcome.IGNORED;
     }
-    RunningCampaign campaign = campaigns.get(lease.campaignId());
+    if (stored.stopped() || result.stopped() || !lease.failedSteps().isEmpty()) {
+      return CompletionOutcome.IGNORED;
+    }
     if (campaign != null && stored.state() == TaskTable.State.COMPLETED) {
       campaign.addConflict(stored.key());
       finishedTasks.put(

@@ -20,7 +20,7 @@ import java.util.Objects;
  */
 final class RunningCampaign {
 
-  /** After the end of the search, the time that one step of a search task gets. */
+  /** After the end of the search, the time for which a search task may make no progress. */
   private static final long DRAIN_TIMEOUT_MILLIS = 75_000;
 
   private static final long MERGE_INTERVAL_MILLIS = 1_000;
@@ -105,16 +105,20 @@ final class RunningCampaign {
     }
   }
 
-  /** Like the next two methods, takes effect in {@link #saveOutcomes}. */
-  void addResult(OpenTask task, String workerId, TaskResult result) {
-    finishTask(task, workerId, TaskTable.State.COMPLETED, result);
-    addOutcome(task.key, TaskTable.State.COMPLETED, "", "");
+  /** Like the next three methods, takes effect in {@link #saveOutcomes}. */
+  void addResult(OpenTask task, String workerId, TaskTable.State state, TaskResult result) {
+    finishTask(task, workerId, state, result);
+    addOutcome(task.key, state, "", "", new byte[0]);
     schedule.lastResult = new Revision.StoredResult(task.key.taskId(), workerId);
   }
 
   void addConflict(TaskKey key) {
     conflictKeys.add(key.toParameters());
-    addOutcome(key, TaskTable.State.CONFLICT, "", "");
+    addOutcome(key, TaskTable.State.CONFLICT, "", "", new byte[0]);
+  }
+
+  void addLateResult(TaskKey key, TaskResult result) {
+    addOutcome(key, TaskTable.State.LATE, "", "", result.summary());
   }
 
   private void addFailure(OpenTask task, String message) {
@@ -123,7 +127,7 @@ final class RunningCampaign {
         task.workerId,
         TaskTable.State.FAILED,
         new TaskResult(new byte[0], new byte[0], 0, false));
-    addOutcome(task.key, TaskTable.State.FAILED, message, task.lastStep);
+    addOutcome(task.key, TaskTable.State.FAILED, message, task.lastStep, new byte[0]);
   }
 
   private void finishTask(
@@ -143,9 +147,12 @@ final class RunningCampaign {
         });
   }
 
-  private void addOutcome(TaskKey key, TaskTable.State state, String message, String lastStep) {
+  private void addOutcome(
+      TaskKey key, TaskTable.State state, String message, String lastStep, byte[] lateSummary) {
     outcomeRows.add(
-        new Object[] {id, schedule.outcomeCount++, key.taskId(), state.name(), message, lastStep});
+        new Object[] {
+          id, schedule.outcomeCount++, key.taskId(), state.name(), message, lastStep, lateSummary
+        });
     schedule.outcomeMillis = schedule.servedMillis;
   }
 
@@ -173,8 +180,8 @@ final class RunningCampaign {
     saveOutcomes();
     schedule.mergeCount++;
     schedule.mergeOpen = false;
-    if (result.outcome() != null && hasConflictSince(header.endSequence())) {
-      // The verdict must cover the conflict, so another merge reads all of these outcomes.
+    if (result.outcome() != null && hasLateOutcomeSince(header.endSequence())) {
+      // The verdict must cover that outcome, so another merge reads all of these outcomes.
       schedule.mergeDue = true;
       return;
     }
@@ -194,10 +201,10 @@ final class RunningCampaign {
     }
   }
 
-  private boolean hasConflictSince(long sequence) throws SQLException {
+  private boolean hasLateOutcomeSince(long sequence) throws SQLException {
     return transaction
         .queryFirst(
-            "SELECT 1 FROM waiting_outcome WHERE campaign_id = ? AND sequence >= ? AND state = 'CONFLICT'",
+            "SELECT 1 FROM waiting_outcome WHERE campaign_id = ? AND sequence >= ? AND state IN ('CONFLICT', 'LATE')",
             row -> true,
             id,
             sequence)
@@ -283,7 +290,21 @@ final class RunningCampaign {
       saveOutcomes();
       countTasks("FALSE");
     }
+    if (!schedule.faultNumbersByWorker.isEmpty()) {
+      schedule.retriedFaultNumber = findRetriedFaultNumber();
+    }
     queueMerge();
+  }
+
+  private long findRetriedFaultNumber() throws SQLException {
+    return transaction
+        .queryRows(
+            "SELECT DISTINCT worker_id FROM open_task WHERE campaign_id = ? AND worker_id <> ''",
+            row -> schedule.faultNumbersByWorker.getOrDefault(row.getString(1), 0L),
+            id)
+        .stream()
+        .min(Long::compare)
+        .orElse(schedule.workerFaultCount);
   }
 
   private static String describeFailure(OpenTask task) {

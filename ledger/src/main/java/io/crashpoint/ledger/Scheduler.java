@@ -88,13 +88,13 @@ public final class Scheduler {
     WorkerTable workers = new WorkerTable(transaction, checkerId, clockMillis);
     List<WorkerSession> sessions = new ArrayList<>(workers.saveContacts(arrived));
     campaigns.values().forEach(campaign -> countExecutedTime(campaign, sessions, clockMillis));
-    new RequestRecorder(transaction, campaigns, clockMillis).recordRequests(sessions);
+    new RequestRecorder(transaction, campaigns, workers, clockMillis).recordRequests(sessions);
     List<WorkerSession> leaving =
         sessions.stream().filter(session -> session.request.leaving()).toList();
     if (!leaving.isEmpty() || clockMillis / 1_000 != tick.clockMillis() / 1_000) {
       workers.expireWorkers(leaving);
       for (RunningCampaign campaign : campaigns.values()) {
-        workers.removeExpiredIds(campaign.schedule.faultyWorkerIds);
+        workers.removeExpiredIds(campaign.schedule.faultNumbersByWorker.keySet());
       }
     }
     for (RunningCampaign campaign : loadedCampaigns) {

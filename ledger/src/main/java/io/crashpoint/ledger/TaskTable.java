@@ -21,8 +21,12 @@ public final class TaskTable {
   /** How a task ended. One with a conflict keeps its first result. */
   enum State {
     COMPLETED,
+    /** It has a result, in which some steps are skipped as errors. */
+    PARTIAL,
     FAILED,
-    CONFLICT
+    CONFLICT,
+    /** Only the state of an outcome; see {@link TaskOutcome.Late}. */
+    LATE
   }
 
   public record Attachment(long taskId, byte[] content) {}
@@ -56,7 +60,7 @@ public final class TaskTable {
                   """
           SELECT task_id, state, failure, last_step,
             (SELECT input FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id),
-            (SELECT summary FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id)
+            (SELECT summary FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id), late_summary
           FROM waiting_outcome waiting WHERE campaign_id = ? AND sequence < ? ORDER BY sequence
           """,
                   TaskTable::readOutcome,
@@ -79,7 +83,8 @@ public final class TaskTable {
   private static TaskOutcome readOutcome(ResultSet row) throws SQLException {
     Task task = new Task(row.getLong(1), row.getBytes(5));
     return switch (State.valueOf(row.getString(2))) {
-      case COMPLETED -> new TaskOutcome.Completed(task, row.getBytes(6));
+      case LATE -> new TaskOutcome.Late(task, row.getBytes(7));
+      case COMPLETED, PARTIAL -> new TaskOutcome.Completed(task, row.getBytes(6));
       case FAILED -> new TaskOutcome.Failed(task, row.getString(3), row.getString(4));
       case CONFLICT -> new TaskOutcome.Conflict(task);
     };

@@ -2,6 +2,7 @@ package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import java.time.Duration;
@@ -193,5 +194,66 @@ final class WorkerFailureTest extends LedgerFixture {
     assertThat(other.leaseTask().minRunCount()).isEqualTo(3);
     assertThat(other.exchangeTasks(0).stoppedTasks()).containsExactly(first.getKey());
     assertThat(worker.exchangeTasks(0).cancelledTasks()).containsExactly(first.getKey());
+  }
+
+  @Test
+  void mergesLateResultOfTaskThatSkippedStep() {
+    submitCampaign(listTasks(1));
+    Lease first = worker.leaseTask();
+    advanceTime(16, other);
+    other.completeTasks(createResult(failUntilStepIsSkipped(other).leases().get(0), 1));
+
+    assertThat(worker.completeTasks(createResult(first, 2)))
+        .containsExactly(CompletionOutcome.IGNORED);
+    worker.runMerge(endCampaign());
+    assertThat(worker.runMerge(endCampaign()).outcomes())
+        .hasExactlyElementsOfTypes(TaskOutcome.Completed.class, TaskOutcome.Late.class);
+  }
+
+  @Test
+  void ignoresRepetitionThatSkippedStepOfCompletedTask() {
+    submitCampaign(listTasks(1));
+    Lease first = worker.leaseTask();
+    advanceTime(16, other);
+    Lease repetition = failUntilStepIsSkipped(other).leases().get(0);
+    worker.completeTasks(createResult(first, 1));
+
+    assertThat(other.completeTasks(createResult(repetition, 2)))
+        .containsExactly(CompletionOutcome.IGNORED);
+  }
+
+  private static Lease exhaustHeap(TestWorker failing) {
+    Lease lease = failing.leaseTask();
+    failing.completeTasks(
+        new Completion(
+            lease,
+            null,
+            null,
+            new Completion.Failure(Completion.Cause.SMALL_HEAP, "small heap", "run 5")));
+    return lease;
+  }
+
+  @Test
+  void skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker() {
+    submitCampaign(listTasks(1));
+    // The first fault, five retries and three counted attempts.
+    for (int attempt = 0; attempt < 9; attempt++) {
+      assertThat(exhaustHeap(worker).failedSteps()).isEmpty();
+    }
+    assertThat(worker.leaseTask().failedSteps())
+        .containsExactly(new FailedStep("run 5", "small heap"));
+  }
+
+  @Test
+  void reportsOldestFaultOfWorkersThatHoldTasks() {
+    String id = submitCampaign(listTasks(2));
+    worker.completeTasks(createFault(worker.leaseTask()));
+    other.completeTasks(createFault(other.leaseTask()));
+    worker.leaseTask();
+    other.completeTasks(createFault(other.leaseTask()));
+    other.leaseTask();
+
+    assertThat(getStatus(id).activity().workerFaultCount()).isEqualTo(3);
+    assertThat(getStatus(id).activity().retriedFaultNumber()).isEqualTo(1);
   }
 }

@@ -33,6 +33,10 @@ public record EarlierFinding(
     return new EarlierFinding(id, group, title, signature, status, detail, otherIds, baselineText);
   }
 
+  public EarlierFinding withBaselineText(String otherText) {
+    return new EarlierFinding(id, group, title, signature, status, detail, findingIds, otherText);
+  }
+
   /** Two files may hold one id; it is fixed only if both are. */
   private EarlierFinding mergeRerun(EarlierFinding later) {
     return status == FindingStatus.FIXED || later.status == FindingStatus.ONGOING

@@ -95,6 +95,34 @@ class TargetBundleTest {
   }
 
   @Test
+  void rejectsTwoVersionsOfADependencyUnlessTheBuildIsSaved() throws IOException {
+    Path bundle = home.resolve("targets/fixture");
+    Path directory = Files.createDirectories(bundle.resolve("dependencies"));
+    byte[] first = {1};
+    byte[] second = {2};
+    FixtureBundle.writeJar(
+        directory.resolve("a-1.0.jar"),
+        Map.of("A.class", first, "B.class", first, "C.class", first),
+        0);
+    FixtureBundle.writeJar(
+        directory.resolve("unrelated.jar"),
+        Map.of("A.class", second, "D.class", first, "E.class", first),
+        0);
+    assertThat(TargetBundle.locate(home, "fixture", List.of()).dependencyJars()).isNotEmpty();
+
+    FixtureBundle.writeJar(
+        directory.resolve("a-1.1.jar"),
+        Map.of("A.class", first, "B.class", first, "C.class", second),
+        0);
+    assertThatThrownBy(() -> TargetBundle.locate(home, "fixture", List.of()))
+        .hasMessageContainingAll("a-1.0.jar", "a-1.1.jar", "two versions of C.class");
+
+    Path saved = Files.move(bundle, home.resolve("0123456789abcdef"));
+    assertThat(TargetBundle.locate(home, saved.toString(), List.of()).dependencyJars())
+        .isNotEmpty();
+  }
+
+  @Test
   void computesTheBuildIdFromContentAlone() throws IOException {
     assertThat(overrideLibrary("a.jar", LIBRARY_CLASS, 1, 0).computeBuildId())
         .isEqualTo(overrideLibrary("b.jar", LIBRARY_CLASS, 1, 1_700_000_000_000L).computeBuildId())

@@ -29,6 +29,9 @@ public interface TaskContext {
    */
   void startStep(String description);
 
+  /** Reports that the current step advances, which restarts its timeout after the time limit. */
+  default void reportProgress() {}
+
   /** Called once before each run of a search; returns false if the task should end instead. */
   default boolean requestNextRun() {
     return !isStopRequested();
@@ -45,4 +48,11 @@ public interface TaskContext {
    * @throws IOException if the machine has a fault, so that another one should repeat the task
    */
   default void checkMachine() throws IOException {}
+
+  /**
+   * Called before a task fails because this machine does not suit it, for {@code reason}.
+   *
+   * @throws IOException if another machine should repeat the task
+   */
+  default void rejectMachine(String reason) throws IOException {}
 }

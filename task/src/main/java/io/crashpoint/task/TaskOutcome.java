@@ -17,6 +17,12 @@ public sealed interface TaskOutcome {
    */
   record Failed(Task task, String message, String lastStep) implements TaskOutcome {}
 
+  /**
+   * A further result of a task that had failed or skipped a step, from a worker that had lost
+   * contact.
+   */
+  record Late(Task task, byte[] summary) implements TaskOutcome {}
+
   /** Two executions of a completed task had different digests. */
   record Conflict(Task task) implements TaskOutcome {}
 }

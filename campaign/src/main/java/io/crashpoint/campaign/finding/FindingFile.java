@@ -73,7 +73,8 @@ public record FindingFile(String path, String id, String group, String text, boo
           "--baseline: "
               + summaryFile
               + " is not a summary of version "
-              + SummaryWriter.FORMAT_VERSION);
+              + SummaryWriter.FORMAT_VERSION
+              + " with a list of findings");
     }
     if (!TargetBundle.isSameTarget(summary.path("target").asText(), target)) {
       throw new ConfigException(

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +51,8 @@ public final class FindingRerun {
   private final Map<String, String> header;
   private final RecordedScenario recorded;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
+  private final ScenarioVariants variants;
+  private int neighbourCount;
 
   private FindingRerun(Build build, FindingFile file) {
     this.build = build;
@@ -57,6 +60,7 @@ public final class FindingRerun {
     CampaignConfig config = file.parseConfig();
     header = config.finding();
     recorded = new RecordedScenario(build, config, "rerun of " + file.id());
+    variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
   }
 
   /** Returns the configuration of the seeds in the result of {@code file}. */
@@ -97,6 +101,44 @@ public final class FindingRerun {
     }
   }
 
+  /**
+   * For a {@code config} whose own scenario passes, describes a run with another timing that shows
+   * its finding. Returns nothing if there is none, or if {@code config} is no finding.
+   */
+  public static Optional<String> findRecurrence(Build build, CampaignConfig config) {
+    String id = config.finding().get("id");
+    if (id == null) {
+      return Optional.empty();
+    }
+    return new FindingRerun(build, new FindingFile(id, id, id, config.text(), /* saved= */ true))
+        .searchOtherTimings()
+        .map(
+            source ->
+                "this run passes, but "
+                    + source
+                    + " still shows the finding; list the file under saved_findings to get that run");
+  }
+
+  /** Returns the kind of run that shows the finding, if one does. */
+  private Optional<String> searchOtherTimings() {
+    List<Schedule> neighbours =
+        callWatched(() -> NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE));
+    neighbourCount = neighbours.size();
+    for (Schedule neighbour : neighbours) {
+      runSchedule(neighbour);
+      if (isShown()) {
+        return Optional.of("a neighbouring crash point");
+      }
+    }
+    boolean shown =
+        variants.runUntil(
+            (schedule, outcome) -> {
+              addFindings(schedule, outcome);
+              return isShown();
+            });
+    return shown ? Optional.of("a variant of its scenario") : Optional.empty();
+  }
+
   private Result createFailure(EarlierFinding earlier, Verdict verdict, String detail) {
     return new Result(
         earlier,
@@ -120,19 +162,8 @@ public final class FindingRerun {
               FindingStatus.ONGOING,
               "its scenario still shows it, as " + String.join(", ", ownIds));
     }
-    List<Schedule> neighbours =
-        callWatched(() -> NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE));
-    for (int index = 0; index < neighbours.size() && !isShown(); index++) {
-      runSchedule(neighbours.get(index));
-    }
-    ScenarioVariants variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
-    String source = isShown() ? "a neighbouring crash point" : "a variant of its scenario";
-    if (isShown()
-        || variants.runUntil(
-            (schedule, outcome) -> {
-              addFindings(schedule, outcome);
-              return isShown();
-            })) {
+    String source = searchOtherTimings().orElse(null);
+    if (source != null) {
       return groups.containsKey(file.id())
           ? earlier.withStatus(FindingStatus.ONGOING, source + " shows it")
           : earlier.withStatus(
@@ -165,7 +196,7 @@ public final class FindingRerun {
         FindingStatus.FIXED,
         "its scenario reached every fault and passes; %s and %s do not show it"
             .formatted(
-                Formats.formatCount(neighbours.size(), "neighbouring fault"),
+                Formats.formatCount(neighbourCount, "neighbouring fault"),
                 Formats.formatCount(variants.getVariantCount(), "variant")));
   }
 

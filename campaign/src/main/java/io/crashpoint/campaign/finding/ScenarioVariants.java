@@ -30,6 +30,7 @@ final class ScenarioVariants {
   private static final int MAX_SHIFT = 8;
 
   private static final int MIN_VARIANT_COUNT = 16;
+  private static final int MAX_DRAW_COUNT = 8;
 
   /** Events, plus one for every 500 snapshot bytes, that a variant may execute on average. */
   private static final long MEAN_WORK = 10_000;
@@ -51,7 +52,7 @@ final class ScenarioVariants {
   boolean runUntil(BiPredicate<Schedule, RunOutcome> condition) {
     while (variantCount
         < (work < MEAN_WORK * maxVariantCount ? maxVariantCount : MIN_VARIANT_COUNT)) {
-      Schedule schedule = runWatched(this::drawVariant);
+      Schedule schedule = runWatched(() -> drawVariant(MAX_DRAW_COUNT));
       // Another seed changes what the fault steps reach, as an added fault does.
       Scenario variant = recorded.createScenario(schedule).withOptionalFaults(index -> true);
       RunOutcome outcome = runWatched(() -> recorded.runScenario(variant));
@@ -84,8 +85,11 @@ final class ScenarioVariants {
             / 500;
   }
 
-  /** Runs once for each fault, because a fault changes the calls that follow it. */
-  private Schedule drawVariant() {
+  /**
+   * Runs once for each fault, because a fault changes the calls that follow it. A variant that has
+   * no call left for a fault would test nothing, so it is drawn up to {@code drawCount} times.
+   */
+  private Schedule drawVariant(int drawCount) {
     Scenario original = recorded.createScenario(recorded.getSchedule());
     long seed =
         !original.faults().isEmpty() && random.drawPercent(30)
@@ -99,6 +103,9 @@ final class ScenarioVariants {
               .filter(RecordedScenario.Point::followsAllFaults)
               .filter(point -> error == null || error.isApplicableTo(point.address().call()))
               .toList();
+      if (points.isEmpty() && !faults.isEmpty() && drawCount > 1) {
+        return drawVariant(drawCount - 1);
+      }
       faults.add(points.isEmpty() ? fault : drawFault(points, fault));
     }
     return Schedule.createFresh(0, seed).withFaults(faults);

@@ -1,5 +1,7 @@
 package io.crashpoint.campaign.remote;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.library.Build;
@@ -7,6 +9,8 @@ import io.crashpoint.campaign.task.CampaignState;
 import io.crashpoint.campaign.task.TaskCodec;
 import io.crashpoint.explorer.execution.HeapEstimate;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.ValueType;
@@ -27,7 +31,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,11 +107,10 @@ public final class FleetCampaign {
       OutputDirectory output,
       Consumer<CampaignProgress> listener)
       throws IOException, InterruptedException {
-    AtomicLong runCount = new AtomicLong();
-    CampaignOutcome outcome =
-        host.followCampaign(
-            campaignId, listener.andThen(progress -> runCount.set(progress.runCount())));
-    downloadRuns(host, campaignId, output, runCount.get());
+    AtomicReference<CampaignProgress> lastProgress = new AtomicReference<>();
+    CampaignOutcome outcome = host.followCampaign(campaignId, listener.andThen(lastProgress::set));
+    long runCount = Objects.requireNonNull(lastProgress.get()).runCount();
+    downloadRuns(host, campaignId, output, runCount);
     Map<String, byte[]> files = new TreeMap<>();
     for (Map.Entry<String, String> file : outcome.files().entrySet()) {
       files.put(file.getKey(), host.readArtifact(file.getValue()));
@@ -118,7 +121,7 @@ public final class FleetCampaign {
         removeText(
             files,
             TERMINAL_REPORT,
-            "An earlier release ran this campaign, and stored no file but report.html.\n"
+            "An earlier release ran this campaign, and stored only its verdict and report.html.\n"
                 + outcome.verdict()
                 + ": "
                 + outcome.headline()
@@ -126,11 +129,24 @@ public final class FleetCampaign {
     Path submitted = Path.of(removeText(files, FINDINGS_PATH, findings.toString()));
     ReportPaths paths = new ReportPaths(submitted, findings, files.keySet());
     files.replaceAll(paths::rewriteFile);
+    files.computeIfAbsent(
+        OutputDirectory.SUMMARY, name -> formatMigratedSummary(outcome, runCount));
     output.writeFiles(files);
     host.markReported(campaignId);
     return new Result(
         ValueType.createEnum(Verdict.values()).parse(outcome.verdict()),
         paths.rewriteTerminalReport(report));
+  }
+
+  /** It has no key "findings", so that it cannot serve as a baseline without findings. */
+  private static byte[] formatMigratedSummary(CampaignOutcome outcome, long runCount) {
+    ObjectNode summary =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("version", SummaryWriter.FORMAT_VERSION)
+            .put("verdict", outcome.verdict());
+    summary.putObject("runs").put("completed", runCount);
+    return Formats.formatJson(summary, true).getBytes(StandardCharsets.UTF_8);
   }
 
   private static String removeText(Map<String, byte[]> files, String name, String defaultText) {

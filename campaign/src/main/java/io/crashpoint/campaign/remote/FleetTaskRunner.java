@@ -118,8 +118,6 @@ public final class FleetTaskRunner implements TaskRunner {
       return reran.result().earlier().status() == FindingStatus.NOT_REPRODUCED;
     } else if (output instanceof TaskOutput.Repeated repeated) {
       return !repeated.differences().isEmpty();
-    } else if (output instanceof TaskOutput.Checked checked) {
-      return checked.check().verdict() != Verdict.PASS;
     }
     return output instanceof TaskOutput.Failed;
   }
@@ -205,6 +203,10 @@ public final class FleetTaskRunner implements TaskRunner {
         String message = "task " + task.id() + " failed: " + failed.message();
         tasks.addAll(
             state.addOutput(inputs, task, new TaskOutput.Failed(message, failed.lastStep())));
+      } else if (outcome instanceof TaskOutcome.Late late) {
+        tasks.addAll(
+            state.addLateOutput(
+                inputs, task.task(), codec.decodeValue(late.summary(), TaskOutput.class)));
       } else {
         state.addDifference("two executions of task " + task.id() + " had different digests");
       }

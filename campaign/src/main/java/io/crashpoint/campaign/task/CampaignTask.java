@@ -2,9 +2,12 @@ package io.crashpoint.campaign.task;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ShrunkFinding;
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.plan.RunSample;
 import io.crashpoint.explorer.plan.SearchTask;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.util.List;
 
@@ -22,7 +25,14 @@ public sealed interface CampaignTask {
    *
    * @param fromRerun whether {@code sourceIndex} is that of a {@link Rerun}, or of a {@link Search}
    */
-  record Shrink(boolean fromRerun, int sourceIndex, FindingGroup group) implements CampaignTask {}
+  record Shrink(boolean fromRerun, int sourceIndex, FindingGroup group) implements CampaignTask {
+    /** Returns the configuration of the seeds in {@link #group}. */
+    CampaignConfig findConfig(Build build, CampaignInputs inputs) {
+      return fromRerun
+          ? FindingRerun.createConfig(build, inputs.listEarlierFindings().get(sourceIndex))
+          : inputs.getSearchConfig(sourceIndex);
+    }
+  }
 
   /** Replays a shrunk finding in another JVM. */
   record Confirm(String findingId, ShrunkFinding finding) implements CampaignTask {}
@@ -30,8 +40,8 @@ public sealed interface CampaignTask {
   /** Repeats runs from their seeds, and compares the trace digests. */
   record Repeat(List<RunSample.Run> runs) implements CampaignTask {}
 
-  /** Searches the canary until its first violation. */
-  record CheckCanary() implements CampaignTask {}
+  /** Some runs of the canary. */
+  record CheckCanary(SearchTask task) implements CampaignTask {}
 
   /** Returns whether this makes runs of the campaign's own file, which the time limit bounds. */
   default boolean isMainSearch() {

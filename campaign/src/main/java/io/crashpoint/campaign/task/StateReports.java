@@ -11,6 +11,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
+import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.TotalsChecks;
@@ -23,7 +24,9 @@ import io.crashpoint.triage.finding.FindingGroup;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +74,8 @@ public final class StateReports {
         new ArrayList<>(TotalsChecks.listChecks(inputs.config(), search.getTotals()));
     RuleCoverage.describeDisabledRules(build.target().getTarget().getProtocolProfile())
         .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
-    List<EarlierFinding> earlierFindings = collectReruns(inputs, state, checks);
+    List<EarlierFinding> earlierFindings =
+        addObservations(build, inputs, state, collectReruns(inputs, state, checks));
     for (int index = 1; index < state.listSearches().size(); index++) {
       String name = List.copyOf(inputs.includes().keySet()).get(index - 1);
       for (Check check :
@@ -113,7 +117,41 @@ public final class StateReports {
         earlierFindings.add(inputs.listEarlierFindings().get(index).createUnreproduced(detail));
       }
     }
-    return EarlierFinding.mergeReruns(earlierFindings, state.listObservedIds());
+    return earlierFindings;
+  }
+
+  /**
+   * A finding that only another run shows is ongoing. Without a confirmed file, it is carried with
+   * the scenario of that run, since the next rerun of its own would read as a fix.
+   */
+  private static List<EarlierFinding> addObservations(
+      Build build, CampaignInputs inputs, CampaignState state, List<EarlierFinding> reruns) {
+    Map<String, CampaignTask.Shrink> observedById = new LinkedHashMap<>();
+    state
+        .listObservedFindings()
+        .forEach(found -> observedById.putIfAbsent(found.group().id(), found));
+    List<EarlierFinding> carried = new ArrayList<>();
+    for (EarlierFinding rerun : reruns) {
+      CampaignTask.Shrink observed = observedById.get(rerun.id());
+      carried.add(
+          observed != null
+                  && rerun.status() != FindingStatus.ONGOING
+                  && state.getTriage().findConfirmed(rerun.id()) == null
+              ? rerun.withBaselineText(formatExample(build, inputs, observed))
+              : rerun);
+    }
+    return EarlierFinding.mergeReruns(carried, List.copyOf(observedById.keySet()));
+  }
+
+  private static String formatExample(
+      Build build, CampaignInputs inputs, CampaignTask.Shrink observed) {
+    return observed
+        .group()
+        .example()
+        .formatFile(
+            build.createFactory(observed.findConfig(build, inputs)),
+            build.bundle().name(),
+            build.id());
   }
 
   private static List<ReportedFinding> collectFindings(

@@ -5,13 +5,12 @@ import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.explorer.plan.SearchTask;
-import io.crashpoint.report.Check;
 import java.util.List;
 
 /** What a {@link CampaignTask} returns. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 public sealed interface TaskOutput {
-  /** The output of a search. */
+  /** The output of a search, also of the canary's. */
   record Searched(SearchSummary summary) implements TaskOutput {}
 
   /** The output of a rerun. */
@@ -25,9 +24,6 @@ public sealed interface TaskOutput {
 
   /** Has a message for each repeated run that differed. */
   record Repeated(List<String> differences) implements TaskOutput {}
-
-  /** The output of the canary's search. */
-  record Checked(Check check) implements TaskOutput {}
 
   /** Any task without a result; {@code step} is "RUN_ID SEED" of the run in progress, or empty. */
   record Failed(String message, String step) implements TaskOutput {

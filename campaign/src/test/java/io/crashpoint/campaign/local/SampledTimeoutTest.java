@@ -18,4 +18,15 @@ class SampledTimeoutTest {
     }
     assertThat(timeout.hasExpired()).isTrue();
   }
+
+  @Test
+  void restartsWithTheWholeTimeout() {
+    SampledTimeout timeout = new SampledTimeout(Duration.ofNanos(10));
+    timeout.addSample(9);
+    timeout.restartTimeout();
+    timeout.addSample(19);
+    assertThat(timeout.hasExpired()).isFalse();
+    timeout.addSample(20);
+    assertThat(timeout.hasExpired()).isTrue();
+  }
 }

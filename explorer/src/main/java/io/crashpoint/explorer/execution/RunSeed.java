@@ -4,6 +4,7 @@ import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunSeed {
   private final Function<Schedule, String> formatter;
   private final Consumer<String> listener;
+  private final AtomicBoolean progressed = new AtomicBoolean();
   private Schedule planned;
   private List<Fault> chosenFaults = List.of();
   private @Nullable ProbedCrash probedCrash;
@@ -42,6 +44,17 @@ public final class RunSeed {
   synchronized void startProbe(ProbedCrash crash) {
     probedCrash = crash;
     publishSeed();
+    recordProgress();
+  }
+
+  /** Called at each storage call of the run, and at each probe. */
+  void recordProgress() {
+    progressed.lazySet(true);
+  }
+
+  /** Returns whether the run has made progress since the last call. */
+  boolean takeProgress() {
+    return progressed.getAndSet(false);
   }
 
   synchronized void finishProbes() {

@@ -71,6 +71,17 @@ final class SweepTotals {
                 + (missingNodes.isEmpty() ? "" : " for " + String.join(" or ", missingNodes)));
       }
     }
+    List<SweepRow> uncheckedRows =
+        rows.values().stream()
+            .filter(row -> row.histories().isEmpty() && row.violationCount() == 0)
+            .toList();
+    if (!uncheckedRows.isEmpty()) {
+      CallAddress first = uncheckedRows.get(0).address();
+      shortfalls.add(
+          "%s of the sweep's crash points had neither a recovery nor a violation, the first on node %s at %s"
+              .formatted(
+                  uncheckedRows.size(), NodeSet.formatNode(first.node()), first.formatCall()));
+    }
     return shortfalls;
   }
 

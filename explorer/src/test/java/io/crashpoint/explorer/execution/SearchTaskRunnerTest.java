@@ -24,6 +24,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class SearchTaskRunnerTest {
   private final CompletableFuture<RunResult> neverCompleted = new CompletableFuture<>();
@@ -197,5 +198,29 @@ class SearchTaskRunnerTest {
 
     assertThat(totals.getCompletedCount()).isEqualTo(1000);
     assertThat(totals.getUndecidedExamples().get(0).message()).contains("broken");
+  }
+
+  @Test
+  @Timeout(60)
+  void aSlowRunReportsItsProgress() {
+    AtomicBoolean reported = new AtomicBoolean();
+    SearchTaskRunner.RunFunction slowRun =
+        (run, state, seed) -> {
+          while (!reported.get() && !neverCompleted.isDone()) {
+            seed.recordProgress();
+          }
+          return createResult(run, Verdict.PASS);
+        };
+    CampaignTotals totals =
+        new SearchTaskRunner(ConfigReader.parse("test", "runs: 1"), slowRun, schedule -> "seed")
+            .runSearch(
+                new SearchTaskRunner.Host() {
+                  @Override
+                  public void onProgress() {
+                    reported.set(true);
+                  }
+                });
+
+    assertThat(totals.getRunCount(Verdict.PASS)).isEqualTo(1);
   }
 }

@@ -5,6 +5,7 @@ import static io.crashpoint.explorer.TestResults.createResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.CorpusCandidate;
+import io.crashpoint.explorer.RunFeedback;
 import io.crashpoint.explorer.TestResults;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.step.Phase;
@@ -82,5 +83,23 @@ class SweepTotalsTest {
         .asString()
         .contains("did not pass")
         .doesNotContain("no crash point");
+  }
+
+  @Test
+  void namesACrashPointWithoutRecoveryOrViolation() {
+    List<CorpusCandidate> candidates =
+        List.of(CorpusCandidate.createRequired(createCrash(NODE_B, Phase.FOLLOWER), 0));
+    CampaignTotals totals =
+        TestResults.runSearch(
+            "sweep: {nodes: B}\nsteps: [settle]",
+            task ->
+                task.schedule().faults().isEmpty()
+                    ? createResult(task, Verdict.PASS, List.of(), candidates)
+                    : TestResults.createPass("seed", RunFeedback.NONE));
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(totals.listShortfalls())
+        .singleElement()
+        .asString()
+        .contains("neither a recovery nor a violation", "node B");
   }
 }

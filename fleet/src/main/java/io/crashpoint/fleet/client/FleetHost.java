@@ -65,8 +65,7 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
   @Override
   public CampaignOutcome followCampaign(String campaignId, Consumer<CampaignProgress> listener)
       throws IOException, InterruptedException {
-    long contactNanos = System.nanoTime();
-    long previousFaultCount = Long.MAX_VALUE;
+    WorkerTimeout workerTimeout = new WorkerTimeout(contactTimeout, System.nanoTime());
     while (true) {
       CampaignStatus status = retryRequest(() -> client.fetchStatus(campaignId));
       listener.accept(status.progress());
@@ -78,15 +77,8 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
         markReported(campaignId);
         throw new IOException("campaign " + campaignId + " has no verdict: " + status.stopCause());
       }
-      CampaignStatus.Activity activity = status.activity();
-      String workerFault = activity.workerFault();
-      // Only the end of an attempt shows whether its worker has recovered.
-      boolean retrying =
-          activity.workerCount() > 0 && activity.workerFaultCount() <= previousFaultCount;
-      previousFaultCount = activity.workerFaultCount();
-      if (activity.fleetSize() > 0 && workerFault.isEmpty()) {
-        contactNanos = System.nanoTime();
-      } else if (!retrying && System.nanoTime() - contactNanos > contactTimeout.toNanos()) {
+      if (workerTimeout.checkExpiry(status.activity(), System.nanoTime())) {
+        String workerFault = status.activity().workerFault();
         throw new IOException(
             (workerFault.isEmpty()
                     ? "no worker contacted a coordinator"

@@ -225,6 +225,11 @@ public final class ExecutorMain {
       }
     }
 
+    @Override
+    public void rejectMachine(String reason) throws WorkerFaultException {
+      throw new WorkerFaultException(reason);
+    }
+
     /** A task of a series is short, so the worker need not count its runs. */
     @Override
     public boolean requestNextRun() {
@@ -243,6 +248,11 @@ public final class ExecutorMain {
     public void startStep(String description) {
       step = description;
       sendMessage(new ExecutorMessage.Step(lease.getKey(), description));
+    }
+
+    @Override
+    public void reportProgress() {
+      sendMessage(new ExecutorMessage.Progress(lease.getKey()));
     }
   }
 

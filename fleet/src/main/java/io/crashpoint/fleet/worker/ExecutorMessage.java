@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ExecutorMessage.Reply.class),
   @JsonSubTypes.Type(ExecutorMessage.Ready.class),
   @JsonSubTypes.Type(ExecutorMessage.Step.class),
+  @JsonSubTypes.Type(ExecutorMessage.Progress.class),
   @JsonSubTypes.Type(ExecutorMessage.RunRequest.class),
   @JsonSubTypes.Type(ExecutorMessage.Call.class),
   @JsonSubTypes.Type(ExecutorMessage.Finish.class)
@@ -46,6 +47,9 @@ sealed interface ExecutorMessage {
 
   /** From the executor: a task has started a step. */
   record Step(TaskKey key, String description) implements ExecutorMessage {}
+
+  /** The current step of a task advances. */
+  record Progress(TaskKey key) implements ExecutorMessage {}
 
   /** From the executor, which has no token: asks for a transfer from or to a coordinator. */
   record Call(long callId, String campaignId, Operation operation, byte[] argument)

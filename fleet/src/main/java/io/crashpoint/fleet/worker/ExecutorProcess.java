@@ -156,6 +156,8 @@ final class ExecutorProcess implements AutoCloseable {
         if (message instanceof ExecutorMessage.Step step) {
           Optional.ofNullable(tasks.get(step.key()))
               .ifPresent(task -> task.startStep(step.description()));
+        } else if (message instanceof ExecutorMessage.Progress progress) {
+          Optional.ofNullable(tasks.get(progress.key())).ifPresent(RunningTask::recordProgress);
         } else if (message instanceof ExecutorMessage.Finish finish) {
           Optional.ofNullable(tasks.get(finish.completion().lease().getKey()))
               .ifPresent(task -> task.finishTask(finish));
@@ -186,7 +188,7 @@ final class ExecutorProcess implements AutoCloseable {
         && task.lease.heapBytes() == Lease.WHOLE_HEAP
         && heapBytes < MemoryBudget.FULL_HEAP_BYTES) {
       task.failTask(
-          Completion.Cause.WORKER,
+          Completion.Cause.SMALL_HEAP,
           "the task exhausted a heap of %s MiB, expected a heap of at least %s MiB"
               .formatted(heapBytes >> 20, MemoryBudget.FULL_HEAP_BYTES >> 20));
     } else {

@@ -34,6 +34,9 @@ final class RunningTask {
   private long clockNanos = System.nanoTime();
   private long stepNanos;
 
+  /** The part of {@link #stepNanos} before the last progress. */
+  private long progressNanos;
+
   /** The time since the first step, or since the last pause. */
   private long executedNanos;
 
@@ -70,6 +73,12 @@ final class RunningTask {
     step = description;
     stepNanos = 0;
     executing = true;
+    recordProgress();
+  }
+
+  synchronized void recordProgress() {
+    updateClock();
+    progressNanos = stepNanos;
     overdue = false;
   }
 
@@ -105,7 +114,7 @@ final class RunningTask {
     return new Exchange.HeldTask(
         lease,
         slowStep,
-        executing && !waiting ? TimeUnit.NANOSECONDS.toMillis(stepNanos) : 0,
+        executing && !waiting ? TimeUnit.NANOSECONDS.toMillis(stepNanos - progressNanos) : 0,
         bound);
   }
 

@@ -28,7 +28,7 @@ final class CampaignViewTest {
             800_000,
             900_000,
             new CampaignStatus.Activity(
-                600_000, false, resultAgeMillis, 10, 0, workerCount, fleetSize, workerFault, 0),
+                600_000, false, resultAgeMillis, 10, 0, workerCount, fleetSize, workerFault, 0, 0),
             new CampaignProgress(400, 1_000, 0, 0, 0, 0, List.of()),
             null));
   }

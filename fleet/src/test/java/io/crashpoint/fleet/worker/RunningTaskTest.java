@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.ledger.Lease;
 import io.crashpoint.task.Task;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -45,5 +46,19 @@ final class RunningTaskTest {
     assertThat(fourthRun.isDone()).isFalse();
     task.allowRuns(bound);
     assertThat(fourthRun.get()).isTrue();
+  }
+
+  @Test
+  void progressRestartsReportedTimeButNotRunTimeout() throws InterruptedException {
+    task.startStep("run 1");
+    while (task.describeTask().stepMillis() <= 200) {
+      Thread.sleep(20);
+    }
+    long startNanos = System.nanoTime();
+    task.recordProgress();
+
+    assertThat(task.describeTask().stepMillis())
+        .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    assertThat(task.hasStepExceeded(Duration.ofMillis(200))).isTrue();
   }
 }

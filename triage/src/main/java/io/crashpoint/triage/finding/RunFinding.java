@@ -1,11 +1,14 @@
 package io.crashpoint.triage.finding;
 
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One cause that a run showed.
@@ -28,5 +31,22 @@ public record RunFinding(
 
   public Scenario createScenario(ScenarioFactory factory) {
     return factory.createScenario(factory.getSchedule(SeedToken.parse(seed)));
+  }
+
+  /** Returns a finding file with the unshrunk scenario of {@link #seed}. */
+  public String formatFile(ScenarioFactory factory, String target, String buildId) {
+    Map<String, String> fields =
+        Map.of(
+            "id",
+            id,
+            "signature",
+            signature,
+            "rule",
+            violation.rule().getId(),
+            "message",
+            violation.message(),
+            "build",
+            buildId);
+    return ScenarioWriter.formatScenario(target, createScenario(factory), new TreeMap<>(fields));
   }
 }

@@ -26,6 +26,9 @@ public final class Shrinker {
   /** In the units of {@link RunStatistics#getWork}; about ten CPU seconds. */
   private static final long MAX_WORK = 24_000_000;
 
+  /** The budget is at least the work of this many runs of the example. */
+  private static final int MIN_TRIAL_COUNT = 6;
+
   /** Trials end after so much work without a success, for each step that the run still has. */
   private static final long MAX_FAILED_WORK_PER_STEP = 250_000;
 
@@ -63,6 +66,7 @@ public final class Shrinker {
   private final Reproducer reproducer;
   private final ShrinkState state;
   private long unchargedWork;
+  private long workBudget;
 
   private Shrinker(Reproducer reproducer) {
     this.reproducer = reproducer;
@@ -107,6 +111,7 @@ public final class Shrinker {
                   List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES)));
     }
     unchargedWork = reproducer.getWork();
+    workBudget = Math.max(MAX_WORK, MIN_TRIAL_COUNT * state.getBest().work());
     do {
       applyEdits(trial -> EditGenerator.listEdits(trial, libraryChoices));
       simplifyFaults();
@@ -132,7 +137,7 @@ public final class Shrinker {
   private void applyEdits(Function<Trial, List<Edit>> generator) {
     EditPlanner planner = new EditPlanner();
     long successWork = reproducer.getWork();
-    while (hasBudget(unchargedWork, MAX_WORK) && hasBudget(successWork, computeMaxFailedWork())) {
+    while (hasBudget(unchargedWork, workBudget) && hasBudget(successWork, computeMaxFailedWork())) {
       if (state.isVerificationDue() && !state.verifyBest()) {
         planner = new EditPlanner();
         successWork = reproducer.getWork();

@@ -1,0 +1,19 @@
+# Two stops of a fleet were never diagnosed
+
+- State: open
+- Found by: a benchmark
+- Test: none, because neither has recurred
+
+## Symptom
+
+A campaign with `--runs 200000` and a power loss of the whole store stood at 61,800 runs when its script ended it after 150 s.
+A load test of an earlier design stopped after 578 s.
+
+## Cause
+
+Unknown; no logs were kept. The code of the second was [replaced](../task-leases.md). The first may only have been slow.
+
+## Fix
+
+Two ways to stop are closed: an `OutOfMemoryError` ended the dispatcher, and an `UncheckedIOException` left a task held.
+Nothing shows that either was the cause.
