@@ -16,9 +16,10 @@ all its steps complete.
 ## Fix
 
 In part. A run that misses a fault was already inconclusive. So is now a finding that does not recur on the build that it names.
-`replay` and the JUnit extension also try other timings of a finding file that passes, and are inconclusive if one shows it
+`replay` and the JUnit extension also try other timings of a finding file that passes, and report the run that has its signature
+(`BaselineIT.movedBugIsOngoingAndUnreachedCrashPointIsNotFixed`). A first version answered "inconclusive", although it had the violation.
+That remains the answer for a file without a signature, whose rule another bug may break
 (`ReplayIT.findingThatRecursOnlyWithAnotherTimingIsNoPass`).
 
 The S2 file names no build and no rule, so it equals a scenario that rightly passes. A build id also covers the adapter, so after
-an upgrade a bundled target looks like a fixed library. Restoring the old hash order would restore its bug. `saved_findings` and
-`replay --bisect` try other timings of a finding file.
+an upgrade a bundled target looks like a fixed library. Restoring the old hash order would restore its bug.

@@ -14,5 +14,5 @@ The jars were copied and loaded, and a canary patch was built, before the earlie
 
 ## Fix
 
-Every failure other than bad input archives the report. The canary is built after the archiving, so a kill during that build leaves no old
+Every failure archives the report. The canary is built after the archiving, so a kill during that build leaves no old
 verdict.

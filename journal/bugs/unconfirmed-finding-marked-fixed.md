@@ -15,6 +15,6 @@ Earlier findings were compared only with confirmed findings. A failed shrink tas
 
 ## Fix
 
-They are compared with the findings of every search and rerun, from `CampaignState.listObservedIds`.
+They are compared with the findings of every search and rerun, from `CampaignState.listObservedFindings`.
 
 Such a finding is carried with the unshrunk scenario of the run that showed it. With its earlier one, the next campaign marked it `fixed`.

@@ -208,16 +208,20 @@ final class ReplayCommand implements Callable<Integer> {
             .flush();
         return ExitStatus.PASS;
       }
+      Evidence evidence = runScenario(build, scenario);
+      FindingRerun.Recurrence recurrence =
+          isFile && inconclusiveReason == null ? findRecurrence(build, config, evidence) : null;
+      if (recurrence != null) {
+        inconclusiveReason = recurrence.description();
+        if (recurrence.scenario() != null) {
+          specification.commandLine().getErr().println("note: " + recurrence.description());
+          scenario = recurrence.scenario();
+          evidence = runScenario(build, scenario);
+        }
+      }
       if (diskDirectory != null) {
         DiskExport.exportDisks(build, scenario, diskDirectory)
             .forEach(specification.commandLine().getErr()::println);
-      }
-      Evidence evidence = runScenario(build, scenario);
-      if (inconclusiveReason == null
-          && isFile
-          && snapshotBytes == null
-          && evidence.outcome().verdict() == Verdict.PASS) {
-        inconclusiveReason = FindingRerun.findRecurrence(build, config).orElse(null);
       }
       RunOutcome outcome =
           inconclusiveReason == null
@@ -239,9 +243,15 @@ final class ReplayCommand implements Callable<Integer> {
                   ? formatJson(
                       build, config.finding().get("id"), evidence, outcome, sameBuild, later)
                   : formatText(build, evidence, outcome, command, later));
-
       return ExitStatus.convertVerdict(outcome.verdict());
     }
+  }
+
+  private FindingRerun.@Nullable Recurrence findRecurrence(
+      Build build, CampaignConfig config, Evidence evidence) {
+    return snapshotBytes == null && evidence.outcome().verdict() == Verdict.PASS
+        ? FindingRerun.findRecurrence(build, config).orElse(null)
+        : null;
   }
 
   private Scenario resizeSnapshots(Scenario scenario, Build build) {

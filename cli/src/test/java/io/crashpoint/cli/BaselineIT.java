@@ -144,7 +144,11 @@ class BaselineIT {
             .asText();
     // Before the write nothing is lost; the bug shows one storage call later.
     Path moved = launcher.writeFile("saved/moved.yaml", CRASH.formatted(id, "log/N.log", "write"));
-    launcher.runCommand("replay", moved, "--library", mutant).assertStatus(3);
+    Launcher.Result replayed =
+        launcher.runCommand("replay", moved, "--library", mutant, "--json").assertStatus(1);
+    assertThat(replayed.errors()).contains("own run passes, but a neighbouring crash point");
+    assertThat(replayed.parseOutput().get("id").asText()).isEqualTo(id);
+    launcher.runCommand("replay", moved).assertStatus(0);
     launcher.writeFile(
         "saved/unreached.yaml", CRASH.formatted("double-vote-000000", "no-such-file", "write"));
     Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: saved");

@@ -19,6 +19,7 @@ import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
@@ -28,7 +29,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -132,30 +132,36 @@ public final class Crashpoint implements AutoCloseable {
    * It passes once the bug is fixed.
    */
   public RunOutcome replayFinding(Path file) {
-    RunOutcome outcome = runFile(file);
-    Violation violation = outcome.violation();
-    if (violation != null) {
-      throw new ViolationError(violation, file);
-    } else if (outcome.verdict() != Verdict.PASS) {
-      throw new IllegalStateException(file + " is undecided: " + outcome.message());
-    }
-    Optional<String> recurrence = FindingRerun.findRecurrence(build, ConfigReader.read(file));
-    if (recurrence.isPresent()) {
-      throw new IllegalStateException(file + " is undecided: " + recurrence.get());
-    }
-    return outcome;
-  }
-
-  private RunOutcome runFile(Path file) {
     CampaignConfig config = ConfigReader.read(file);
     if (!config.isSingleScenario()) {
       throw new IllegalArgumentException(
           file + " holds a campaign, not one scenario; use checkCampaign");
     }
-    return WatchedTask.callWatched(
-        "the run of " + file,
-        () ->
-            Simulation.runScenario(build.target(), build.createScenario(config), RunListener.NONE));
+    RunOutcome outcome = checkScenario(build.createScenario(config), file);
+    if (outcome.verdict() != Verdict.PASS) {
+      throw new IllegalStateException(file + " is undecided: " + outcome.message());
+    }
+    FindingRerun.Recurrence recurrence = FindingRerun.findRecurrence(build, config).orElse(null);
+    if (recurrence == null) {
+      return outcome;
+    }
+    if (recurrence.scenario() != null) {
+      checkScenario(recurrence.scenario(), file);
+    }
+    throw new IllegalStateException(file + " is undecided: " + recurrence.description());
+  }
+
+  /** Runs {@code scenario}, and throws its violation as one of {@code file}. */
+  private RunOutcome checkScenario(Scenario scenario, Path file) {
+    RunOutcome outcome =
+        WatchedTask.callWatched(
+            "the run of " + file,
+            () -> Simulation.runScenario(build.target(), scenario, RunListener.NONE));
+    Violation violation = outcome.violation();
+    if (violation != null) {
+      throw new ViolationError(violation, file);
+    }
+    return outcome;
   }
 
   @Override

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * The scheduler's variables for one campaign, which are stored as one value. Times are in {@link
  * #servedMillis}.
  */
-@JsonIgnoreProperties({"served", "acceptsContinuations"}) // Schema version 4 stored them.
+// Schema versions 4 and 5 stored these properties.
+@JsonIgnoreProperties({"served", "acceptsContinuations", "faultyWorkerIds"})
 final class CampaignSchedule {
   private static final long RATE_WINDOW_MILLIS = 10_000;
   private static final long FAULT_BACKOFF_MILLIS = 30_000;

@@ -202,7 +202,6 @@ final class RequestRecorder {
   private CompletionOutcome compareResult(Lease lease, TaskResult result) {
     FinishedTask stored = finishedTasks.get(lease.getKey());
     if (stored == null || !Arrays.equals(stored.input(), lease.task().input())) {
-
       return CompletionOutcome.IGNORED;
     }
     boolean failed = stored.state() == TaskTable.State.FAILED;

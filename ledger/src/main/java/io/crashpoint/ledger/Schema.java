@@ -87,10 +87,12 @@ final class Schema {
           ALTER TABLE open_task ADD COLUMN max_run_count INTEGER NOT NULL DEFAULT 0;
           ALTER TABLE open_task ADD COLUMN lost_run_count INTEGER NOT NULL DEFAULT 0;
           ALTER TABLE campaign ADD COLUMN stopped_at BIGINT;
-          ALTER TABLE waiting_outcome ADD COLUMN late_summary BYTEA;
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
           DELETE FROM open_task;
           DELETE FROM waiting_outcome
+          """,
+          """
+          ALTER TABLE waiting_outcome ADD COLUMN late_summary BYTEA
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

@@ -110,6 +110,19 @@ final class ReleaseLedgerTest {
     }
   }
 
+  /** The ledger of schema version 5 holds one reported campaign. */
+  @Test
+  void addsLateResultsToSchemaVersion5() throws IOException {
+    String url = copyLedger(5);
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      assertThat(ledger.campaigns().listCampaigns())
+          .singleElement()
+          .satisfies(campaign -> assertThat(campaign.outcome().verdict()).isEqualTo("pass"));
+    }
+    assertThat(queryRows(url, "SELECT late_summary FROM waiting_outcome", row -> row.getBytes(1)))
+        .isEmpty();
+  }
+
   /** The ledger of release 0.3.0 holds a reported campaign, and one with a leased task. */
   @Test
   void keepsTasksAndCancelsRunningCampaign() throws IOException {

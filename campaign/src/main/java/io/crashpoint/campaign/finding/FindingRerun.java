@@ -12,6 +12,7 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.node.ExceptionText;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reruns an earlier finding on this build: its own scenario, then the crash points near its last
@@ -45,6 +47,14 @@ public final class FindingRerun {
    * @param checks those that it failed
    */
   public record Result(EarlierFinding earlier, List<FindingGroup> groups, List<Check> checks) {}
+
+  /**
+   * A violation with another timing than that of a finding's file.
+   *
+   * @param scenario the run with the finding's signature; null if the file has no signature, so
+   *     that only the rule is known to be the same
+   */
+  public record Recurrence(String description, @Nullable Scenario scenario) {}
 
   private final Build build;
   private final FindingFile file;
@@ -102,21 +112,30 @@ public final class FindingRerun {
   }
 
   /**
-   * For a {@code config} whose own scenario passes, describes a run with another timing that shows
+   * For a {@code config} whose own scenario passes, returns a run with another timing that shows
    * its finding. Returns nothing if there is none, or if {@code config} is no finding.
    */
-  public static Optional<String> findRecurrence(Build build, CampaignConfig config) {
+  public static Optional<Recurrence> findRecurrence(Build build, CampaignConfig config) {
     String id = config.finding().get("id");
     if (id == null) {
       return Optional.empty();
     }
-    return new FindingRerun(build, new FindingFile(id, id, id, config.text(), /* saved= */ true))
-        .searchOtherTimings()
-        .map(
-            source ->
-                "this run passes, but "
-                    + source
-                    + " still shows the finding; list the file under saved_findings to get that run");
+    FindingRerun rerun =
+        new FindingRerun(build, new FindingFile(id, id, id, config.text(), /* saved= */ true));
+    return rerun.searchOtherTimings().map(rerun::createRecurrence);
+  }
+
+  private Recurrence createRecurrence(String source) {
+    String prefix = "the file's own run passes, but " + source;
+    FindingGroup group = groups.get(file.id());
+    return group == null
+        ? new Recurrence(
+            prefix
+                + " breaks its rule, which may have another cause; list the file under saved_findings to get that run",
+            null)
+        : new Recurrence(
+            prefix + " shows the finding, and is replayed instead",
+            group.example().createScenario(build.createFactory(recorded.getConfig())));
   }
 
   /** Returns the kind of run that shows the finding, if one does. */
