@@ -21,12 +21,14 @@ public record FindingClues(
     if (sharesSuspect(other, 1)) {
       return true;
     }
-    if (cause.isMissingSync()
-        && other.cause.isMissingSync()
-        && !getSite().equals(other.getSite())) {
+    boolean sameSite = getSite().equals(other.getSite());
+    if (cause.isMissingSync() && other.cause.isMissingSync() && !sameSite) {
       return false; // Each needs a repair of its own.
     }
-    return rule == other.rule && (sharesSymptom(other) || sharesSuspect(other, SUSPECT_COUNT));
+    // Trials have located a missing sync, so its lower-ranked suspects are no evidence.
+    boolean compareSuspects = sameSite || !(cause.isMissingSync() || other.cause.isMissingSync());
+    return rule == other.rule
+        && (sharesSymptom(other) || (compareSuspects && sharesSuspect(other, SUSPECT_COUNT)));
   }
 
   /** Returns the end of the signature, from its method on. */
