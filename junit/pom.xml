@@ -11,6 +11,11 @@
   <artifactId>crashpoint-junit</artifactId>
   <description>Runs campaigns and replays findings inside a JUnit test</description>
 
+  <properties>
+    <!-- Build tools and IDEs give a test's JVM options like this one. -->
+    <test.jvm.options>-XX:+UseSerialGC -Dbuild.tool.option=true</test.jvm.options>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>

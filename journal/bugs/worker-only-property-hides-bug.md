@@ -14,5 +14,5 @@ A worker checked only that it had the campaign's properties, and `fleet runs` co
 
 ## Fix
 
-Both require equal properties, and name those that differ. One worker with another option makes a campaign an error, even if the
-library never reads that option.
+Both require equal properties, and name those that differ. A worker with another option
+[passes its tasks on](one-worker-property-fails-campaign.md).

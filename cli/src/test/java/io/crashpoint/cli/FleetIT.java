@@ -244,10 +244,17 @@ final class FleetIT {
     fleet.startFleet("sqlite", 1, 0);
     String urls = fleet.getUrls();
     fleet.startCommand("worker", "worker", "--java-option=-Draft.mode=fast", "--coordinator", urls);
-    Process check = fleet.startCampaign(1);
-    TestFleet.waitUntil("the campaign ends", () -> !check.isAlive());
+    Path config = fleet.getLauncher().writeFile("one.yaml", TestFleet.SHORT_TASKS + "runs: 1");
+    Process check =
+        fleet.startCommand(
+            "check", "check", config, "--contact-timeout", "20s", "--coordinator", urls);
+    TestFleet.waitUntil("check stops waiting", () -> !check.isAlive());
     assertThat(check.exitValue()).isEqualTo(3);
     assertThat(fleet.readLog("check")).contains("[raft.mode]");
+    assertThat(fleet.listCampaigns().get(0).progress().runCount()).isZero();
+
+    fleet.startCommand("matching-worker", "worker", "--coordinator", urls);
+    fleet.getLauncher().runCommand("check", config, "--coordinator", urls).assertStatus(0);
 
     Object[] arguments = {"fleet", "runs", fleet.readCampaignId("check"), 0, "--coordinator", urls};
     assertThat(fleet.getLauncher().runCommand(arguments).assertStatus(0).output()).hasLineCount(1);

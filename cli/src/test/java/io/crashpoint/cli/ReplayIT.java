@@ -170,7 +170,7 @@ class ReplayIT {
  """);
 
     assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(3).output())
-        .contains("still shows the finding");
+        .contains("a neighbouring crash point breaks its rule");
     launcher.runCommand("replay", file).assertStatus(0);
   }
 

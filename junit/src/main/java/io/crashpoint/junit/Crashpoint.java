@@ -5,6 +5,7 @@ import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.campaign.output.DurableFiles;
 import io.crashpoint.explorer.WatchedTask;
@@ -88,7 +89,8 @@ public final class Crashpoint implements AutoCloseable {
     CampaignRequest request =
         new CampaignRequest(
             config,
-            new ReplayCommands("crashpoint", configFile, List.of()),
+            new ReplayCommands(
+                "crashpoint", configFile, List.of(), LibraryProperties.readProperties()),
             /* home= */ null,
             /* baselineDirectory= */ null,
             outputDirectory,
