@@ -4,20 +4,17 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | open | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
-| [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | open | `known-bugs/canary-task-ignores-priority/repro` |
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | none, because neither case was reproduced |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | none, because it would take minutes and depend on the speed of the machine |
-| [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | open | `known-bugs/costly-run-is-not-shrunk/repro` |
 | [A stop on a damaged disk that 0.3.0 recorded is a violation](damage-stop-of-earlier-release-is-violation.md) | open | `known-bugs/damage-stop-of-earlier-release-is-violation/repro` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
+| [A JVM that ends during its start leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Another cluster's node directory from before 0.4.0 is accepted](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | none, because a read of freed memory has no defined result, and can crash the JVM |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | open | none, because the loop is reported only after 30 minutes |
-| [`check --attach` of a campaign of 0.2.0 writes no `summary.json`](migrated-attach-writes-no-summary.md) | open | `known-bugs/migrated-attach-writes-no-summary/repro` |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | open | `SignatureIT.twoBugsHaveTwoSignatures` |
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | open | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
@@ -30,13 +27,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
 | [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | open | `known-bugs/shortened-log-with-damaged-index-is-accepted/repro` |
-| [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | open | none, because it would take minutes and depend on the speed of the machine |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A sweep omits second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | open | `known-bugs/sweep-omits-second-crashes-after-recovery/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
+| [Two stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | none, because neither has recurred |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [The watchdog once crashed JDK 25](watchdog-crashed-jdk-25.md) | open | none, because the crash was never reproduced |
@@ -51,6 +48,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
+| [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | fixed | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
 | [An embedded leader with a blocked state machine kept leading](blocked-state-machine-keeps-leading.md) | fixed | `BacklogTest.leaderWithBlockedStateMachineTransfersLeadership` |
 | [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
 | [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
@@ -61,6 +59,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign took the results of one with other inputs](campaign-key-omits-inputs.md) | fixed | `BaselineChainIT.theKeyCoversTheTimeLimitAndTheContentOfTheCanary` |
 | [A canary or included file in the output directory was moved](canary-and-include-in-output-are-moved.md) | fixed | `OutputReuseIT.keepsTheCanaryAndIncludedFiles` |
 | [A bug of the earlier build caught any canary](canary-caught-by-earlier-build.md) | fixed | `CanaryIT.ignoresMutedFindingsAndTheBugsOfAnEarlierBuild` |
+| [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | fixed | `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks` |
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
 | [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
 | [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
@@ -86,6 +85,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
 | [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown` |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
+| [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
 | [A cut line in a file of several nodes was refused](cut-line-in-shared-file-refused.md) | fixed | `TraceReadingTest.skipsACutLineBeforeRecordsOfOtherNodes` |
 | [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile` |
 | [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
@@ -178,6 +178,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`javac` failed with the library's jar on the class path](javac-fails-against-raft-jar.md) | fixed | `ClassPathTest.javacFindsNoSourcesOfTheLibrary` |
 | [A joint change before the leader's first commit was reported as unsafe](joint-change-before-own-term-commit.md) | fixed | `ModelSearchTest.keepsThePromisesWithAJointChangeBeforeTheFirstCommit` |
 | [JUnit passed without the user's workload](junit-drops-workload.md) | fixed | `ClassPathBundleTest.findsAWorkloadThatOnlyTheLoaderOfTheTestSees`, `CheckedInputsIT.aCopyOfTheLibraryOnTheModulePathIsNotChecked` |
+| [JUnit's `checkCampaign` made no run in a JVM with a `-D` option](junit-fails-with-any-system-property.md) | fixed | `CrashpointTest`, whose JVM has such an option |
 | [`check` refused a finding of the JUnit extension](junit-finding-refused-by-saved-findings.md) | fixed | `CheckedInputsIT.aSavedFindingMayNameItsTargetByTheAdapterClassAsJUnitDoes` |
 | [JUnit ran another adapter than the annotated one](junit-ignores-annotated-adapter.md) | fixed | `TargetBundleTest.prefersTheDeclarationsOfTheAdapterToThoseOfTheLibrary` |
 | [JUnit could not confirm a finding with a directory of modules](junit-module-path-directory.md) | fixed | `ClassPathsTest.expandsADirectoryOfModules` |
@@ -192,6 +193,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A restored ledger went unnoticed after the workers restarted](l7-restored-ledger-unnoticed.md) | fixed | `FleetTest.noticesRestoredLedgerAfterWorkerRestart`, `WorkerFailureTest.noticesRestoredLedgerThatHasCountedPastLostRevision` |
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
+| [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
 | [A follower that stored its leader in place of its vote got `double-vote`](leader-stored-in-place-of-vote.md) | fixed | `ModelSearchTest.keepsThePromisesWhenALeaderReplacesAVote`, `LegalBehaviourTest` |
 | [Without `step`, a leader that recorded no election passed](leader-without-election-passes-without-steps.md) | fixed | `UnorderedQuorumTest.checksAnElectionThatOnlyAnEntryShows` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
@@ -205,9 +207,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
 | [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
+| [`check --attach` of a campaign of 0.2.0 writes no `summary.json`](migrated-attach-writes-no-summary.md) | fixed | `RegressionScriptsIT` |
 | [A SQLite migration needed twice the documented space](migration-needs-twice-the-ledger-size.md) | fixed | `LedgerFileTest.storesLargeTransactionOnlyOnce` |
 | [Keys without effect were accepted](min-runs-ignored-beside-runs.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
 | [A node without a segment and with a damaged index starts from its snapshot](missing-log-with-damaged-index-is-accepted.md) | fixed | `LastBatchRecoveryTest.stopsOnMissingSegmentAndDamagedIndex` |
+| [A missing sync took an unrelated bug into its group](missing-sync-groups-unrelated-bug.md) | fixed | `BaselineIT.threeNightsAreReportedAsNewOngoingAndFixed` |
 | [A thread never got a monitor that its owner kept retaking](monitor-starvation-is-permanent.md) | fixed | `SchedulingTest.waiterGetsLockThatOwnerKeepsRetaking` |
 | [The mute of a carried finding "matched no finding"](mute-of-carried-finding-matches-nothing.md) | fixed | `BaselineChainIT.aMuteMatchesACarriedFinding` |
 | [A muted finding hid a probe's other violation](muted-finding-clears-deferred-violation.md) | fixed | `ViolationReviewTest.confirmsEveryViolationOfOneSymptom` |
@@ -222,6 +226,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [With `on_apply`, one dropped event turned the quorum rules off](on-apply-gap-disables-quorum-rules.md) | fixed | `ConfigurationOnApplyTest.checksCommitsAfterAGap` |
 | [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
+| [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
 | [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `ClusterRunTest.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
 | [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
@@ -229,6 +234,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A long campaign left the list page when it stopped](page-omits-just-stopped-campaign.md) | fixed | `LedgerTest.listsCampaignThatStoppedLastFirst` |
 | [Some parallel operations ran the library on real threads](parallel-streams-run-on-real-threads.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [One partial line made `fleet audit` refuse a log for ever](partial-log-line-blocks-audit.md) | fixed | `AcknowledgementTest.readsRecordsAroundOneThatIsCutAnywhere` |
+| [`check` gave up although one worker had recovered](partial-recovery-ends-check.md) | fixed | `WorkerTimeoutTest.expiresOnlyOnceEachRetryingWorkerHasFailedAgain`, `WorkerFailureTest.reportsOldestFaultOfWorkersThatHoldTasks` |
 | [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.enlargedShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
 | [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledTimeoutTest.countsSampledTimeButNotAPause` |
 | [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | `StoreFailoverCheck.resumedPrimaryDoesNotTakeFreeLock` |
@@ -251,6 +257,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A rebuilt jar was saved in place of the checked one](rebuilt-jar-saved-as-build.md) | fixed | `CheckedInputsIT.aJarThatIsRebuiltDuringTheCampaignIsNeitherCheckedNorSaved` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
+| [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
@@ -292,10 +299,12 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`repeat_cycle` with one repetition checked nothing](single-repetition-skips-leak-check.md) | fixed | `ClusterRunTest.singleRepetitionOfACycleFindsALeak` |
 | [An `acknowledged-index` with one slot stopped the node](single-slot-index-is-refused.md) | fixed | `LastBatchRecoveryTest.enforcesAndConvertsIndexOfVersion1` |
 | [A repetition that skipped a run dropped the later runs of a lost worker](skipped-run-drops-finished-runs.md) | fixed | `WorkerFailureTest.repeatsRunsOfLostWorkerAfterSkippedStep`, `WorkerFailureTest.repeatsRunsOfAttemptThatFailedAfterSkippedStep` |
+| [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
+| [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [Below claim level `log`, a bootstrap from a snapshot was a violation](snapshot-bootstrap-false-alarm-below-log.md) | fixed | `TraceStartTest.checksABootstrapFromASnapshotWithoutALog` |
 | [`--snapshot-bytes` changed the number of chunks in silence](snapshot-bytes-changes-chunk-count.md) | fixed | `ReplayIT.findingWithAnotherNumberOfChunksIsNoPass` |
@@ -307,6 +316,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A cut emoji in a log line removed a finding](split-surrogate-in-log-drops-finding.md) | fixed | `FleetTaskRunnerIT.anOutputWithAnUnpairedSurrogateIsEncoded` |
 | [One failed statement stopped a SQLite ledger for good](sqlite-failure-skips-rollback.md) | fixed | `LedgerFileTest.rollsBackAfterFailedQuery` |
 | [`ledger.db` lacked finished campaigns after an orderly stop](sqlite-ledger-file-incomplete-after-stop.md) | fixed | `LedgerFileTest.keepsEveryCommitInOneFile`, `PostgresLedgerCheck.restoresDump` |
+| [An old jar in `dependencies/` replaced the new one](stale-dependency-hides-new-one.md) | fixed | `TargetBundleTest.rejectsTwoVersionsOfADependencyUnlessTheBuildIsSaved` |
 | [A lost voter's refusal counted as support](stale-echo-loses-committed-write.md) | fixed | `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `abstentionOfMinorVersion1IsNotCounted`, `RollbackSearchTest` |
 | [An old jar in a bundle replaced the new build](stale-jar-in-bundle-hides-new-build.md) | fixed | `TargetBundleTest.rejectsStaleJarInBundle` |
 | [A stale `previous/lines.txt` changed a resumed campaign](stale-line-hashes-discard-resume-log.md) | fixed | `OutputDirectoryTest.previousHoldsOnlyTheFilesOfOneCampaign` |
@@ -373,6 +383,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress` |
 | [A late stop that does not name its I/O error is reported](late-stop-without-named-error.md) | not a bug | `ExcuseTest.outlivedErrorExcusesNoOtherException` |
 | [Two of three voters wait after one of them restarts](majority-up-but-no-service.md) | not a bug | `RollbackTest.rolledBackVoterLetsNoDeposedLeaderCommitOrRead` |
+| [Release 0.2.0 exited with 3 on a correct library](out-of-memory-error-in-0.2.0.md) | not a bug | none, because the fault is in that release |
 | [A node that leads its term again after a restart gets `two-leaders`](resumed-leader-reported-as-two-leaders.md) | not a bug | `RuleTest` |
 | [A library that compacts single entries may get `incoherent-recovery`](single-entry-compaction.md) | not a bug | `ModelSearchTest.findsACounterexampleWithoutOneGuard` |
 | [Crash points that the search skips can give new states](skipped-crash-points-differ.md) | not a bug | `RecoveredStateStrategyTest` |
