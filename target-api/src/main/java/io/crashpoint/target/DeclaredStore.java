@@ -37,7 +37,7 @@ public final class DeclaredStore<C extends Enum<C>> {
     void replayCall(C call, byte[] payload) throws IOException;
   }
 
-  private record Entry(int callOrdinal, byte[] payload, long endOffset) {}
+  private record Entry(int callOrdinal, int payloadOffset, int payloadBytes, long endOffset) {}
 
   /** The name of the journal in a node's data directory. */
   public static final String FILE_NAME = "store-journal";
@@ -81,7 +81,9 @@ public final class DeclaredStore<C extends Enum<C>> {
     C[] calls = callType.getEnumConstants();
     long endOffset = Integer.BYTES;
     for (Entry entry : parseEntries(content, atomicity)) {
-      replayer.replayCall(calls[entry.callOrdinal()], entry.payload());
+      byte[] payload = new byte[entry.payloadBytes()];
+      content.get(entry.payloadOffset(), payload);
+      replayer.replayCall(calls[entry.callOrdinal()], payload);
       endOffset = entry.endOffset();
     }
     if (endOffset < content.limit()) {
@@ -141,12 +143,12 @@ public final class DeclaredStore<C extends Enum<C>> {
       if (payloadBytes < 0 || payloadBytes > content.remaining() - Integer.BYTES) {
         break;
       }
-      byte[] payload = new byte[payloadBytes];
-      if (content.get(payload).getInt()
+      int payloadOffset = content.position();
+      if (content.position(payloadOffset + payloadBytes).getInt()
           != computeChecksum(content, startOffset, HEADER_BYTES + payloadBytes)) {
         break;
       }
-      entries.add(new Entry(callOrdinal, payload, content.position()));
+      entries.add(new Entry(callOrdinal, payloadOffset, payloadBytes, content.position()));
       if (flush || atomicity == Atomicity.CALL) {
         survivingCount = entries.size();
       }
