@@ -2,13 +2,18 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.target.workload.Workload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The example workload, whose state lives on disk, with and without its planted bug. */
 class WorkloadIT {
@@ -45,6 +50,69 @@ class WorkloadIT {
         .assertStatus(0);
 
     assertThat(launcher.readSummary("out").at("/situations/install").asLong()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Set.of(1, 2, 3, 4, 5).iterator().next()",
+        "new HashSet<>(List.of(java.time.Month.values())).iterator().next().ordinal()"
+      })
+  void reportsApplyThatDependsOnHashOrder(String expression) throws Exception {
+    assertThat(checkApplyExpression(expression)).contains("violation[wrong-workload-state]");
+  }
+
+  @Test
+  void reportsApplyThatDependsOnIdentityHashCode() throws Exception {
+    String output = checkApplyExpression("command.hashCode()");
+
+    ExpectedFailure.expectFailure(
+        "identity-hash-is-equal-on-all-nodes",
+        "to contain",
+        () -> assertThat(output).contains("violation[wrong-workload-state]"));
+  }
+
+  /** Returns the output of a campaign whose workload adds {@code expression} to its state. */
+  private String checkApplyExpression(String expression) throws Exception {
+    Path sources = directory.resolve("sources");
+    Path services = Files.createDirectories(sources.resolve("META-INF/services"));
+    Files.writeString(services.resolve(Workload.class.getName()), "HashWorkload");
+    Path source =
+        Files.writeString(
+            sources.resolve("HashWorkload.java"),
+            """
+            import io.crashpoint.target.workload.*;
+            import java.io.*;
+            import java.util.*;
+            public class HashWorkload implements Workload, WorkloadState {
+              long appliedIndex, digest;
+              public byte[] createCommand(java.util.random.RandomGenerator random, int size) { return new byte[1]; }
+              public WorkloadState openState(java.nio.file.Path directory) { return new HashWorkload(); }
+              public long getAppliedIndex() { return appliedIndex; }
+              public long computeDigest() { return digest; }
+              public void applyCommand(long index, byte[] command) { digest += %s; appliedIndex = index; }
+              public void writeSnapshot(OutputStream output) throws IOException {
+                new DataOutputStream(output).writeLong(digest);
+              }
+              public void restoreSnapshot(long index, InputStream input) throws IOException {
+                digest = new DataInputStream(input).readLong();
+                appliedIndex = index;
+              }
+            }
+            """
+                .formatted(expression));
+    Path target = buildTarget();
+    runTool("javac", "--release", "17", "-proc:none", source.toString());
+    runTool(
+        "jar", "cf", target.resolve("adapter/bank.jar").toString(), "-C", sources.toString(), ".");
+    return new Launcher(directory)
+        .runCommand("check", "--target", target, "--runs", 8, "--fail-fast", "--threads", 2)
+        .output();
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
   }
 
   private Path buildTarget(String... patches) throws IOException, InterruptedException {

@@ -21,6 +21,7 @@ public final class RunState {
   private final Map<Class<?>, Object> singletons = new HashMap<>();
   private long temporaryNameCount;
   private long offeredHashSeed;
+  private long hashSalt;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
   @Nullable Object suspendedState;
@@ -56,7 +57,12 @@ public final class RunState {
 
   /** Makes the next {@link #takeHashSeed} return the seed of this run. */
   public void offerHashSeed() {
-    offeredHashSeed = seed;
+    offeredHashSeed = seed + hashSalt;
+  }
+
+  /** Gives later collections the orders of another process, unless {@code salt} is 0. */
+  public void setHashSalt(long salt) {
+    hashSalt = salt;
   }
 
   /** Returns the offered seed once, and otherwise 0. */

@@ -1,6 +1,8 @@
 package io.crashpoint.simulator.workload;
 
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.sandbox.runtime.RunState;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -21,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * without faults, which applies each committed command once and never restores a snapshot.
  */
 public final class ReplayCheck implements IncarnationHost {
+  /** Real replicas iterate {@code Set.of} and keys with identity hash codes in different orders. */
+  private static final long HASH_SALT = 0x5DEECE66DL;
+
   private final Cluster cluster;
   private final RunContext replayContext;
   private final Incarnation replay;
@@ -48,11 +53,17 @@ public final class ReplayCheck implements IncarnationHost {
 
   /** The replay has its own virtual time, so the cluster does not run meanwhile. */
   private void waitForReplay() {
-    replayContext
-        .queue()
-        .runUntil(
-            () -> digestsByIndex.containsKey(replayedIndex) || replayFailure != null,
-            replayContext.getLivenessBoundMicros());
+    RunState runState = Sandbox.getCurrent().getRunState();
+    runState.setHashSalt(HASH_SALT);
+    try {
+      replayContext
+          .queue()
+          .runUntil(
+              () -> digestsByIndex.containsKey(replayedIndex) || replayFailure != null,
+              replayContext.getLivenessBoundMicros());
+    } finally {
+      runState.setHashSalt(0);
+    }
   }
 
   private void handleObservation(ClusterNode node, Observation observation) {
