@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [campaigns on JGroups and Disruptor](../sofajraft-and-jgroups-targets.md)
-- Test: none, because the loop is reported only after 30 minutes
+- Test: `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`
 
 ## Symptom
 
@@ -17,3 +17,6 @@ The loop budget does not cover that code, and Java cannot safely stop a thread. 
 
 None in general. The loops that were seen were repaired class by class. A local campaign would need to run its tasks in child JVMs.
 A fleet's worker ends a loop at its `--run-timeout`.
+
+Counting the loops of dependencies would break replay. A dependency fills its static caches in whichever run uses it first, so its
+iteration counts are no function of the seed. The JDK's own classes cannot be rewritten by a class loader.

@@ -8,24 +8,26 @@
 
 Each of these can give a correct library a violation. The test shows them, and expects its comparison to fail.
 
-An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores
-in such a class is lost, unless it is a constant of that enum.
+- An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores in such a
+  class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md).
+- A directory stream is no `SecureDirectoryStream`, and `Files.lines` ignores interrupts.
+- Closing the channel of a `FileOutputStream` does not call an overriding `close`.
+- A serializable reference to a redirected method cannot be deserialized, and a lambda does not initialize its interface.
+- A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
+- A thread's `stackSize` is ignored.
+- A loop of millions of iterations that advances only in a method that it calls takes minutes of virtual time.
 
-An `IdentityHashMap` is not serializable, and a directory stream is no `SecureDirectoryStream`.
+Reported, but without a test:
 
-Closing the channel of a `FileOutputStream` does not call an overriding `close`. A serializable reference to a redirected
-method cannot be deserialized. A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal
-`CopyOnWriteArrayList`. With threads, every `HashMap` is a `WeakHashMap`.
-
-Reported, but without a test: a thread's `stackSize` is ignored. `Properties` with enum keys has an order that differs
-between JVMs. String concatenation ignores the monitor of a `StringBuffer`, and the iterator of a `Stack` takes the real
-monitor. An access to a mapping beyond its truncated file succeeds. A lambda does not initialize its interface, and `Files.lines`
-ignores interrupts. With `threads=none`, a thread's name stays `main` after `setName`.
+- `Properties` with enum keys has an order that differs between JVMs.
+- String concatenation ignores the monitor of a `StringBuffer`, and the iterator of a `Stack` takes the real monitor.
+- An access to a mapping beyond its truncated file succeeds.
+- With `threads=none`, a thread's name stays `main` after `setName`.
 
 ## Cause
 
-Enums are shared by all nodes, because the JDK caches their constants in the `Class`. A loop that counts and yields has the
-same shape as a busy wait with a back-off. The other cases are gaps in single replacements.
+Enums are shared by all nodes, because the JDK caches their constants in the `Class`. A loop that only calls a method has the same shape as a
+busy wait. A continuation has no stack size. The other cases are gaps in single replacements.
 
 ## Fix
 

@@ -18,5 +18,8 @@ The sandbox replaces those collections with renamed copies, to make their order 
 
 ## Fix
 
-None, and no attempt; the test is expected to fail. Every object stream, including a library's subclass, would have to translate
-class descriptors in both directions.
+None; the test is expected to fail. Two designs were rejected without being built:
+
+- Renaming in `writeClassDescriptor` would write `HashMap` twice, because each copy extends the real class.
+- A `writeReplace` that returns the real class would make deserialization create real tables. Their order with enum keys differs between JVMs,
+  so findings would stop replaying.

@@ -211,6 +211,14 @@ class InterceptionTest {
     assertThat(sandbox.isBudgetExceeded()).isFalse();
   }
 
+  /** Expects the failure of the assertion; see journal/bugs/loop-outside-library-ends-search.md. */
+  @Test
+  void failsToChargeLoopInJdkBecauseOfOpenBug() throws Throwable {
+    callMethod("LoopLibrary.sumNumbersInJdk");
+    assertThatThrownBy(() -> assertThat(sandbox.isBudgetExceeded()).isTrue())
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void chargesNothingForAStaticInitializer() throws Throwable {
     assertThat(callMethod("LoopLibrary.initializeClass")).isEqualTo(199_999_990_000_000L);

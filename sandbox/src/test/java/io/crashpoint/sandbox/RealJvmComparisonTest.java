@@ -73,7 +73,10 @@ class RealJvmComparisonTest {
         "readSpecVersion",
         "readPlatformBeans",
         "readRegisteredBean",
-        "readMissingAttribute"
+        "readMissingAttribute",
+        "testForWeakMap",
+        "serializeIdentityMap",
+        "compareValuesOfIdentityMap"
       })
   void returnsResultOfRealPlatform(String methodName, @TempDir Path directory) throws Exception {
     assertResultOfRealJvm(PlatformLibrary.class, methodName, directory);
@@ -145,20 +148,33 @@ class RealJvmComparisonTest {
     }
   }
 
+  @Test
+  void reportsEscapeIfEnumRegistersConstantOfOtherEnum(@TempDir Path home) throws Exception {
+    try (LoadedTarget target =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      assertThatThrownBy(
+              () ->
+                  new FixtureNode(1)
+                      .callMethod(target, "InitializingLibrary.registerConstantOfOtherEnum"))
+          .hasMessageContainingAll("InitializingLibrary$Levels", "sharedClasses");
+    }
+  }
+
   /** Expects the failure of the comparison; see journal/bugs/remaining-jdk-differences.md. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "compareSingletonOfEnum",
         "findNameThatEnumStored",
-        "findConstantThatOtherEnumStored",
-        "testIdentityMapForSerializable",
         "testForSecureDirectoryStream",
         "closeChannelOfStream",
         "deserializeMethodReference",
         "serializeHashMap",
         "findEqualListOfEnums",
-        "testForWeakMap"
+        "readLinesWhileInterrupted",
+        "initializeInterfaceOfLambda",
+        "recurseOnLargeStack",
+        "advanceLoopInCallee"
       })
   void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
       throws Exception {

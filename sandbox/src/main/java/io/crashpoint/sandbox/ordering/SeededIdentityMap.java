@@ -1,5 +1,9 @@
 package io.crashpoint.sandbox.ordering;
 
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
 import java.util.IdentityHashMap;
@@ -14,11 +18,13 @@ import org.jspecify.annotations.Nullable;
  * Replaces {@link IdentityHashMap} with a map that iterates in an order that is drawn from the
  * seed.
  */
-public class SeededIdentityMap<K, V> extends AbstractMap<K, V> {
-  private final KeyHasher hasher = KeyHasher.createHasher();
-  private final IdentityHashMap<@Nullable Object, Long> positions = new IdentityHashMap<>();
-  private final SortedMap<Long, Entry<K, V>> entries = new TreeMap<>();
-  private long insertionCount;
+public class SeededIdentityMap<K, V> extends AbstractMap<K, V> implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private transient KeyHasher hasher = KeyHasher.createHasher();
+  private transient IdentityHashMap<@Nullable Object, Long> positions = new IdentityHashMap<>();
+  private transient SortedMap<Long, Entry<K, V>> entries = new TreeMap<>();
+  private transient long insertionCount;
 
   public SeededIdentityMap() {}
 
@@ -31,6 +37,12 @@ public class SeededIdentityMap<K, V> extends AbstractMap<K, V> {
   @Override
   public boolean containsKey(@Nullable Object key) {
     return positions.containsKey(key);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public boolean containsValue(@Nullable Object value) {
+    return entries.values().stream().anyMatch(entry -> entry.getValue() == value);
   }
 
   @Override
@@ -119,5 +131,25 @@ public class SeededIdentityMap<K, V> extends AbstractMap<K, V> {
 
   private @Nullable V getValue(@Nullable Entry<K, V> entry) {
     return entry == null ? null : entry.getValue();
+  }
+
+  private void writeObject(ObjectOutputStream output) throws IOException {
+    output.defaultWriteObject();
+    output.writeInt(entries.size());
+    for (Entry<K, V> entry : entries.values()) {
+      output.writeObject(entry.getKey());
+      output.writeObject(entry.getValue());
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Type arguments are not serialized.
+  private void readObject(ObjectInputStream input) throws IOException, ClassNotFoundException {
+    input.defaultReadObject();
+    hasher = KeyHasher.createHasher();
+    positions = new IdentityHashMap<>();
+    entries = new TreeMap<>();
+    for (int entryCount = input.readInt(); entryCount > 0; entryCount--) {
+      put((K) input.readObject(), (V) input.readObject());
+    }
   }
 }

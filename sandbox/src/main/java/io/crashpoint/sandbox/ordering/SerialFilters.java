@@ -4,6 +4,7 @@ import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.ObjectInputFilter;
 import java.io.ObjectInputStream;
+import java.util.IdentityHashMap;
 import java.util.concurrent.locks.AbstractOwnableSynchronizer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,9 @@ public final class SerialFilters {
   }
 
   private static @Nullable Class<?> findOriginal(@Nullable Class<?> type) {
-    if (type != null && type.getName().startsWith(SANDBOX_PREFIX)) {
+    if (type == SeededIdentityMap.class) {
+      return IdentityHashMap.class;
+    } else if (type != null && type.getName().startsWith(SANDBOX_PREFIX)) {
       // Every other serializable class of the sandbox extends the class that it replaces.
       return type.getSimpleName().equals("SimulatedOwnableSynchronizer")
           ? AbstractOwnableSynchronizer.class

@@ -7,13 +7,16 @@ import org.objectweb.asm.tree.ClassNode;
 final class Backports {
   private static final String JDK_PACKAGE = "java/util/concurrent/";
   private static final String BACKPORT_PACKAGE = "io/crashpoint/sandbox/backport/";
+  private static final String WEAK_MAP = "WeakHashMap";
 
   private Backports() {}
 
   /** Returns the JDK class {@code internalName} with its later additions, or null. */
   static @Nullable ClassNode findClass(String internalName) {
     ClassNode node = JdkClassFiles.findClass(internalName);
-    if (!internalName.startsWith(JDK_PACKAGE)) {
+    if (internalName.equals("java/util/" + WEAK_MAP)) {
+      return findBackport(WEAK_MAP);
+    } else if (!internalName.startsWith(JDK_PACKAGE)) {
       return node;
     }
     String simpleName = internalName.substring(JDK_PACKAGE.length());
@@ -38,6 +41,9 @@ final class Backports {
   }
 
   private static String mapName(String name) {
+    if (name.equals(BACKPORT_PACKAGE + WEAK_MAP)) {
+      return "java/util/" + WEAK_MAP;
+    }
     return name.startsWith(BACKPORT_PACKAGE)
         ? name.replace(BACKPORT_PACKAGE, JDK_PACKAGE).replaceFirst("Methods$", "")
         : name;

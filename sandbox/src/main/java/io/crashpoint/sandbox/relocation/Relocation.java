@@ -14,7 +14,6 @@ import io.crashpoint.sandbox.concurrent.StrongReferences;
 import io.crashpoint.sandbox.concurrent.ThreadBuilder;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -45,7 +44,7 @@ public final class Relocation extends Remapper {
   private static final String COLLECTIONS = "java/util/Collections";
   private static final Pattern RELOCATED_CLASSES =
       Pattern.compile(
-          "java/util/(Timer(Task|Thread|\\$.*)?|TaskQueue|Collections\\$Synchronized\\w+"
+          "java/util/(Timer(Task|Thread|\\$.*)?|TaskQueue|WeakHashMap|Collections\\$Synchronized\\w+"
               + "|concurrent/(?!atomic/|\\w+Exception$"
               + "|(TimeUnit|ConcurrentMap|Callable|CompletionStage|Executor|ThreadLocalRandom)$).*)");
   private static final Map<String, Class<?>> RENAMED_CLASSES =
@@ -70,7 +69,6 @@ public final class Relocation extends Remapper {
           Map.entry("java/lang/ref/PhantomReference", StrongReferences.Phantom.class),
           Map.entry("java/lang/ref/Cleaner", StrongReferences.IdleCleaner.class),
           Map.entry("jdk/internal/ref/CleanerFactory", StrongReferences.IdleCleaner.class),
-          Map.entry("java/util/WeakHashMap", HashMap.class),
           Map.entry("java/util/concurrent/locks/LockSupport", SimulatedLockSupport.class),
           Map.entry(
               "java/util/concurrent/locks/AbstractOwnableSynchronizer",

@@ -22,7 +22,7 @@ final class HashingCalls {
   /** Matches {@code owner.name} of the calls that create one {@link KeyHasher}. */
   private static final Pattern TABLE_FACTORIES =
       Pattern.compile(
-          "java/util/((Identity|concurrent/Concurrent)?Hash(Map|Set|table)\\.(<init>|new)|(Set|Map)\\.(of|copyOf))");
+          "java/util/((Identity|Weak|concurrent/Concurrent)?Hash(Map|Set|table)\\.(<init>|new)|(Set|Map)\\.(of|copyOf))");
 
   private static final Pattern COLLECTOR_NAMES = Pattern.compile("to\\w*(Set|Map)|groupingBy\\w*");
   private static final Pattern CONTAINERS =

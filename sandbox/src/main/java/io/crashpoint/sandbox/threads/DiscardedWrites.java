@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reports an escape if the initializer of an enum stores one of its constants in the static fields
- * of an isolated class. That initializer runs once for all nodes, so it has only a temporary copy
- * of those fields. Its other writes are not reported, because they usually fill caches.
+ * of an isolated class, or a constant of any enum in a collection or an array there. That
+ * initializer runs once for all nodes, so it has only a temporary copy of those fields. Its other
+ * writes are not reported, because they usually fill caches.
  */
 public final class DiscardedWrites {
   /** Reaches an element of a collection in a singleton in a static field. */
@@ -92,9 +93,16 @@ public final class DiscardedWrites {
     if (enumClass.isInstance(value)) {
       return 1;
     }
-    return value == null || depth == MAX_DEPTH
-        ? 0
-        : listReferents(value).mapToInt(referent -> countConstants(referent, depth + 1)).sum();
+    if (value == null || depth == MAX_DEPTH) {
+      return 0;
+    }
+    // Another enum's constant in a field, such as the level of a cached logger, is no registration.
+    boolean isContainer = value instanceof Object[] || !Sandbox.isTargetClass(value.getClass());
+    return listReferents(value)
+        .mapToInt(
+            referent ->
+                isContainer && referent instanceof Enum ? 1 : countConstants(referent, depth + 1))
+        .sum();
   }
 
   private static Stream<?> listReferents(Object value) {
