@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`
+- Test: `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`, `TraceDirectoryTest.skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros`
 
 ## Symptom
 
@@ -14,5 +14,5 @@ The end of a file allowed one cut line for each node.
 
 ## Fix
 
-It also allows further lines that parse as the start of a record. Allowing any line would skip a damaged end of a binary file. Two
-binary lines that are cut inside a list or text, or padded with zeros, can still be refused.
+It also allows further lines that parse as the start of a record. Allowing any line would skip a damaged end of a binary file. The
+first fix missed binary lines that are cut inside a list or text, or padded with zeros.

@@ -13,6 +13,13 @@ import org.jspecify.annotations.Nullable;
  * reader finds the next record after a cut one as it does in NDJSON.
  */
 final class BinaryLineCodec implements LineCodec {
+  /** How the fields of a line parse, whatever its checksum. */
+  private enum Structure {
+    COMPLETE,
+    TRUNCATED,
+    INVALID
+  }
+
   private static final int ESCAPE = 0x7d;
   private static final int ESCAPE_MASK = 0x20;
 
@@ -77,16 +84,28 @@ final class BinaryLineCodec implements LineCodec {
         (Event) EventTypes.getType(EventTypes.TAG.readBinary(input)).readBinary(input));
   }
 
+  /**
+   * Zeros from a power loss may follow a prefix, unless the line has the length of a whole record.
+   */
   @Override
   public boolean isRecordPrefix(byte[] line) {
+    int length = line.length;
+    while (length > 0 && line[length - 1] == 0) {
+      length--;
+    }
+    return parseStructure(line) != Structure.COMPLETE
+        && parseStructure(Arrays.copyOf(line, length)) == Structure.TRUNCATED;
+  }
+
+  private static Structure parseStructure(byte[] line) {
     ByteBuffer input = ByteBuffer.wrap(unescapeBytes(line));
     try {
       readFields(input.position(Math.min(Integer.BYTES, input.limit())));
-      return false;
+      return input.hasRemaining() ? Structure.INVALID : Structure.COMPLETE;
     } catch (BufferUnderflowException exception) {
-      return true;
+      return Structure.TRUNCATED;
     } catch (IllegalArgumentException exception) {
-      return false;
+      return Structure.INVALID;
     }
   }
 

@@ -32,7 +32,7 @@ record ListType(ValueType elementType) implements ValueType {
 
   @Override
   public Object readBinary(ByteBuffer input) {
-    int count = ValueType.readCount(input, input.remaining());
+    int count = ValueType.readLength(input);
     return IntStream.range(0, count).mapToObj(index -> elementType.readBinary(input)).toList();
   }
 

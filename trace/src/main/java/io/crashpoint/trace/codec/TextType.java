@@ -29,7 +29,7 @@ record TextType() implements ValueType {
 
   @Override
   public Object readBinary(ByteBuffer input) {
-    byte[] bytes = new byte[ValueType.readCount(input, input.remaining())];
+    byte[] bytes = new byte[ValueType.readLength(input)];
     input.get(bytes);
     return new String(bytes, StandardCharsets.UTF_8);
   }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /**
@@ -57,5 +58,14 @@ interface ValueType {
   /** Reads a count or an ordinal of at most {@code maximum}. */
   static int readCount(ByteBuffer input, int maximum) {
     return (int) NumberType.requireRange(readVarint(input), 0, maximum);
+  }
+
+  /** Reads the length of a list or text; {@code input} must have a byte for each element. */
+  static int readLength(ByteBuffer input) {
+    int length = readCount(input, TraceFileReader.MAX_LINE_BYTES);
+    if (length > input.remaining()) {
+      throw new BufferUnderflowException();
+    }
+    return length;
   }
 }

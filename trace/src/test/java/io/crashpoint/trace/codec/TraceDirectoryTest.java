@@ -93,6 +93,26 @@ class TraceDirectoryTest {
   }
 
   @Test
+  void skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros() throws IOException {
+    writeIncarnation(directory, TraceEncoding.BINARY);
+    Path file = directory.resolve("A.trace");
+    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+    var failure = new Event.Failed(Event.FailureKind.STOPPED, "No space left on device", true);
+    byte[] line =
+        new BinaryLineCodec().encodeLine(new TraceRecord(0, 2, 1, TraceRecord.NO_STEP, failure));
+    for (int length = 1; length < line.length; length++) {
+      for (int zeroCount : new int[] {0, 512}) {
+        String prefix = new String(line, 0, length, StandardCharsets.ISO_8859_1);
+        Files.writeString(
+            file,
+            text + (prefix + "\0".repeat(zeroCount) + "\n").repeat(2),
+            StandardCharsets.ISO_8859_1);
+        assertThat(readEvents(directory)).isEqualTo(EVENTS);
+      }
+    }
+  }
+
+  @Test
   void skipsACutLineBeforeTheNextIncarnation() throws IOException {
     writeIncarnation(directory, TraceEncoding.NDJSON);
     writeIncarnation(directory, TraceEncoding.NDJSON);
