@@ -15,5 +15,5 @@ A read was compared only with the replies of its own node.
 ## Fix
 
 A read is also compared with each peer's replies before the last message from that peer. The cost is one map entry for each
-message that precedes a read. Longer chains of messages are not followed. Without any chain, the trace does not say which came
+message that precedes a read. [Longer chains of messages](stale-read-after-message-chain-passes.md) are not followed. Without any chain, the trace does not say which came
 first.
