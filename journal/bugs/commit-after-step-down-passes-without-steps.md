@@ -16,5 +16,5 @@ Without an order, every commit and append of a node that did not lead was adopte
 ## Fix
 
 The recorded end of a leadership bounds that term's log and commit index. An append past it is rejected, and so is a commit that
-no leader up to the node's highest term made. An entry of a term without a leader or a message is inconclusive. A leader whose
-file ends while it leads gives no bound.
+no leader up to the node's highest term made. An entry of a term without a leader or a message is inconclusive. For a leader whose
+file ends while it leads, see [leaderless-term-excuses-commit](leaderless-term-excuses-commit.md).

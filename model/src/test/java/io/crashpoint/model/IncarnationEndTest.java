@@ -204,7 +204,7 @@ class IncarnationEndTest {
   @Test
   void keepsAViolationThatPrecedesAMissingStep() throws IOException {
     Script script = createCluster().proposeCommand(A).receiveEntries(A, B).commitIndex(B, 2);
-    assertUnordered(script, PASS);
+    assertUnordered(script, INCONCLUSIVE);
     var validator = new OrderedValidator(new TraceManifest(script.profile, script.initial, false));
     script.records.forEach(record -> record.sendTo(validator));
     validator.skipSteps();

@@ -55,6 +55,7 @@ final class GapExpiryRules {
       return;
     }
     node.gap.horizon = null;
+    node.gap.hiddenLeaderTerm = horizon.term.number;
     node.promises.otherHistories =
         node.log.heldHistories.stream().filter(held -> !owed.isMissingFrom(held)).toList();
     if (node.gap.seen) {

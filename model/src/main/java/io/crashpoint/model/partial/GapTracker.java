@@ -63,6 +63,7 @@ public final class GapTracker {
     node.vote.receivedTerm = Long.MAX_VALUE;
     node.log.highestIndexInEarlierTerms = Long.MAX_VALUE;
     node.gap.hiddenGrantTerm = Long.MAX_VALUE;
+    node.gap.hiddenLeaderTerm = Long.MAX_VALUE;
     node.vote.durable = null;
     node.configuration = null;
     node.apply.indexKnown = false;

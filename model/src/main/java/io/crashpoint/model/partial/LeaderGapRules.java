@@ -122,14 +122,7 @@ final class LeaderGapRules {
     }
     long lastTerm =
         Math.max(node.term, Math.max(node.vote.receivedTerm, node.vote.leaderMessageTerm));
-    Term term = entry.term;
-    while (term != null && term.finalCommitIndex < index) {
-      if (term.number >= lastTerm) {
-        return false;
-      }
-      term = model.history.terms.get(term.number + 1);
-    }
-    return true;
+    return CommitRules.mayBeCommitted(model, entry, lastTerm);
   }
 
   /** A leader that has stepped down may resume its term in a gap. */

@@ -38,6 +38,8 @@ public final class LifecycleRules {
     }
     ClientRules.recordStart(model, node);
     node.vote.commandMayBeForwarded = false;
+    node.vote.previousReceivedTerm =
+        Math.max(node.vote.previousReceivedTerm, node.vote.receivedTerm);
     node.vote.receivedTerm = 0;
     node.vote.observedReceivedTerm = 0;
     Arrays.fill(node.vote.requests, null);
@@ -149,6 +151,7 @@ public final class LifecycleRules {
 
     node.startServing(state.term());
     node.vote.durable = new Vote(state.term(), state.votedFor());
+    node.vote.previousReceivedTerm = 0;
     node.vote.grantTerm = 0;
     node.vote.grants = 0;
     node.log.resetToRecovered(snapshot, tip);

@@ -78,6 +78,9 @@ public final class GapState {
   /** For each pending read, the values of {@link #lastReceivedIds} at its call. */
   public final Map<Long, List<Long>> receivedIdsByCallId = new HashMap<>();
 
+  /** The gaps of all incarnations may hide a leader, or its messages, in terms up to this one. */
+  public long hiddenLeaderTerm;
+
   /** A gap may hide votes for this node in terms up to this one. */
   public long hiddenGrantTerm;
 

@@ -47,6 +47,9 @@ public final class History {
   /** For some acknowledgements, the last entry of the leader when it received them. */
   public final Map<Long, Entry> leaderTipsByMessageId = new HashMap<>();
 
+  /** A leader that the trace does not show can have affected it only in terms up to this one. */
+  public long hiddenLeaderTerm = Long.MAX_VALUE;
+
   /** By message id, the read with the oldest state that was called after the message arrived. */
   public final Map<Long, AnsweredRead> readsByMessageId = new HashMap<>();
 

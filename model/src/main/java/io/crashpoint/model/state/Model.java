@@ -51,6 +51,9 @@ public final class Model {
   /** The commits of earlier terms' entries that no observed quorum or commit justifies. */
   public final List<UnverifiedCommit> unverifiedCommits = new ArrayList<>();
 
+  /** Whether an event was accepted because a leader's commit may be unrecorded. */
+  public boolean hiddenCommitAssumed;
+
   /** The observed events that a rule could neither accept nor reject; each prevents a pass. */
   public final List<String> undecidedReasons = new ArrayList<>();
 

@@ -30,6 +30,9 @@ public final class RecoveryObligation {
   /** The highest term in a received message that may name a leader. */
   public final long leaderMessageTerm;
 
+  /** The highest term of whose commits the disk may know. */
+  public final long maxCommitTerm;
+
   /** The last saved entry; null if the trace is incomplete. */
   public final @Nullable Entry saved;
 
@@ -58,6 +61,10 @@ public final class RecoveryObligation {
     otherHistories = promises.otherHistories;
     requestedVotes = promises.requestedVotes;
     leaderMessageTerm = state.vote.leaderMessageTerm;
+    maxCommitTerm =
+        diskReplaced || state.gap.termlessMessageReceived
+            ? Long.MAX_VALUE
+            : Math.max(state.term, Math.max(leaderMessageTerm, state.vote.previousReceivedTerm));
     saved = model.complete ? history.saved : null;
     durable = state.log.durable;
     snapshot = state.log.snapshot;

@@ -66,14 +66,26 @@ public final class Term {
   /** The leader's last index at that time; {@link Long#MAX_VALUE} if unknown. */
   public long finalLastIndex = Long.MAX_VALUE;
 
+  /** The leader's commit index at the end of its file, if nothing after that affects the trace. */
+  private long maxCommitIndex = Long.MAX_VALUE;
+
+  /** The leader's last index at that time. */
+  private long maxLastIndex = Long.MAX_VALUE;
+
   public Term(long number) {
     this.number = number;
   }
 
   /** Records that the leadership may continue after its recorded end. */
   public void clearFinalIndexes() {
-    finalCommitIndex = Long.MAX_VALUE;
-    finalLastIndex = Long.MAX_VALUE;
+    finalCommitIndex = maxCommitIndex;
+    finalLastIndex = maxLastIndex;
+  }
+
+  /** Keeps the final indexes as upper bounds for all later passes. */
+  public void retainFinalIndexes() {
+    maxCommitIndex = finalCommitIndex;
+    maxLastIndex = finalLastIndex;
   }
 
   public void addVoter(int coordinator, int voter) {

@@ -41,6 +41,9 @@ public final class VoteState {
   /** The same, of the recorded messages only. */
   public long observedReceivedTerm;
 
+  /** The highest {@link #receivedTerm} of the incarnations that ended since the last recovery. */
+  public long previousReceivedTerm;
+
   /** The highest term in a received message that may name a leader, in any incarnation. */
   public long leaderMessageTerm;
 }

@@ -13,7 +13,6 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -156,16 +155,8 @@ public final class OrderedValidator implements EventSink {
     if (unconfirmed == null || result.verdict() == Verdict.VIOLATION) {
       return result;
     }
-    List<String> reasons = new ArrayList<>(result.undecidedReasons());
-    reasons.add(
-        "%s at incarnation %s, sequence %s: %s, unless the steps omit or misorder events"
-            .formatted(
-                unconfirmed.rule().getId(),
-                unconfirmed.incarnation(),
-                unconfirmed.sequence(),
-                unconfirmed.message()));
-    return new ValidationResult(
-        Verdict.INCONCLUSIVE, List.of(), result.coverage(), List.copyOf(reasons));
+    return UnorderedValidator.addUnconfirmed(
+        result, unconfirmed, "the steps omit or misorder events");
   }
 
   /** Returns whether steps are missing, or seem to count only the recorded events. */

@@ -181,6 +181,10 @@ public final class TraceValidator implements EventSink {
     return model.history;
   }
 
+  boolean isHiddenCommitAssumed() {
+    return model.hiddenCommitAssumed;
+  }
+
   boolean isComplete() {
     return model.complete;
   }

@@ -2,6 +2,8 @@ package io.crashpoint.model.validation;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.ValidationResult;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.UnverifiedCommit;
 import io.crashpoint.model.claim.UnverifiedVote;
 import io.crashpoint.model.partial.CommitOriginCheck;
@@ -12,7 +14,9 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 
 /**
  * Validates a trace that has no order across nodes and may have gaps. Every rule reads one node's
@@ -52,14 +56,43 @@ public final class UnorderedValidator {
       source.readEvents(restorer::recordReceipt);
       restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
     }
+    TraceValidator lastPass;
     ValidationResult result;
     long savedUpdateCount;
     do {
       history.propagateFacts();
       savedUpdateCount = history.savedUpdateCount;
-      result = checkEvents(createModel(manifest, history), restored).finishTrace(firstPass);
+      lastPass = checkEvents(createModel(manifest, history), restored);
+      result = lastPass.finishTrace(firstPass);
     } while (result.violations().isEmpty() && history.savedUpdateCount != savedUpdateCount);
-    return result;
+    if (result.verdict() != Verdict.PASS || !FileEndCheck.limitLeaders(lastPass, restored)) {
+      return result;
+    }
+    // No rule requires a message for a follower's commit, so a recorder may have omitted it.
+    Violation violation = checkEvents(createModel(manifest, history), restored).getFirstViolation();
+    return violation == null
+        ? result
+        : addUnconfirmed(
+            result, violation, "an unrecorded message came from past the end of a file");
+  }
+
+  /**
+   * Makes {@code result} inconclusive by a {@code violation} that holds unless {@code condition}
+   * does.
+   */
+  static ValidationResult addUnconfirmed(
+      ValidationResult result, Violation violation, String condition) {
+    List<String> reasons = new ArrayList<>(result.undecidedReasons());
+    reasons.add(
+        "%s at incarnation %s, sequence %s: %s, unless %s"
+            .formatted(
+                violation.rule().getId(),
+                violation.incarnation(),
+                violation.sequence(),
+                violation.message(),
+                condition));
+    return new ValidationResult(
+        Verdict.INCONCLUSIVE, List.of(), result.coverage(), List.copyOf(reasons));
   }
 
   private static TraceValidator collectFacts(
