@@ -30,6 +30,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | open | `known-bugs/shortened-log-with-damaged-index-is-accepted/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
+| [Without `step`, a stale read passes if only a chain of messages orders it](stale-read-after-message-chain-passes.md) | open | `known-bugs/stale-read-after-message-chain-passes/repro` |
 | [A sweep omits second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | open | `known-bugs/sweep-omits-second-crashes-after-recovery/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
@@ -88,7 +89,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
 | [A cut line in a file of several nodes was refused](cut-line-in-shared-file-refused.md) | fixed | `TraceReadingTest.skipsACutLineBeforeRecordsOfOtherNodes` |
-| [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile` |
+| [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`, `TraceDirectoryTest.skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros` |
 | [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
 | [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
@@ -197,6 +198,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
 | [A follower that stored its leader in place of its vote got `double-vote`](leader-stored-in-place-of-vote.md) | fixed | `ModelSearchTest.keepsThePromisesWhenALeaderReplacesAVote`, `LegalBehaviourTest` |
 | [Without `step`, a leader that recorded no election passed](leader-without-election-passes-without-steps.md) | fixed | `UnorderedQuorumTest.checksAnElectionThatOnlyAnEntryShows` |
+| [Without `step`, the end of a file excused a commit that no leader made](leaderless-term-excuses-commit.md) | fixed | `LeadershipEndTest.passesNoCommitInATermWithoutALeader`, `LeadershipEndTest.acceptsACommitPastTheLeadersFileOnlyIfAMessageCanCarryIt` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
 | [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
 | [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
@@ -257,6 +259,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An echo of an earlier disk made a confirmed node lost](readded-voters-stop-group.md) | fixed | `LostVoterTest.echoOfEarlierDiskDoesNotMakeConfirmedNodeLost` |
 | [The checker's process id reached the library](real-process-id-leaks.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants`, `HostIndependenceTest.reportsEscape` |
 | [A rebuilt jar was saved in place of the checked one](rebuilt-jar-saved-as-build.md) | fixed | `CheckedInputsIT.aJarThatIsRebuiltDuringTheCampaignIsNeitherCheckedNorSaved` |
+| [Without `step`, a recovery could treat an uncommitted entry as committed](recovered-commit-passes-without-steps.md) | fixed | `LeadershipEndTest.rejectsARecoveredCommitThatNoLeaderMade` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
