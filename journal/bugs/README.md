@@ -11,7 +11,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A JVM that ends during its start leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [Another cluster's node directory from before 0.4.0 is accepted](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
+| [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | none, because a read of freed memory has no defined result, and can crash the JVM |
 | [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | open | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
@@ -132,14 +132,16 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [etcd found no quorum from old or empty disks](force-store-start-fails-with-old-or-empty-disk.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted`, `startsFromBackupsOfOneMemberAtATime` |
 | [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
 | [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
+| [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.ignoresEntriesOfAnotherClusterWithoutClusterId`, `DirectoryQuarantineTest` |
 | [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.excusesASecondVoteOnlyIfTheCandidateMayHaveAPair` |
 | [A node that was ever one of two voters could vote twice after a lost disk](former-pair-excuses-double-vote.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteAfterAPairHasGrown` |
 | [Below `log`, a former pair of voters excused a second vote](former-pair-excuses-restarted-candidate.md) | fixed | `LostDiskVoteTest.judgesARestartedCandidateByItsRecoveredVoters` |
 | [A coordinator read from a former primary](former-primary-answers-reads.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
 | [A hash collision after the end of a file was a violation](forwarded-collision-false-alarm.md) | fixed | `HashCollisionTest.leavesARefusalUndecidedIfAForwardedCallFollowsTheEndOfAFile` |
+| [A listener on the leader's address got the token](forwarded-request-exposes-token.md) | fixed | `LeaderForwarderTest.listenerThatReplacesLeaderGetsNoTokenAndCannotAnswer`, `HttpConnectionTest.requestProofExpiresWithPeerConnection` |
 | [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
 | [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
-| [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted` |
+| [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`, `newestRunningBackupWinsIfItsNodeWasAddedLater` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
 | [A file that grew while it was read was reported as damaged](growing-file-reported-as-damaged.md) | fixed | `TraceReadingTest.stopsAtTheFirstEndOfAGrowingFile` |
@@ -243,6 +245,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledTimeoutTest.countsSampledTimeButNotAPause` |
 | [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | `StoreFailoverCheck.resumedPrimaryDoesNotTakeFreeLock` |
 | [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | `StoreFailoverCheck.electsNobodyWhilePromotionIsPaused` |
+| [Clients that paused inside the request line blocked the others](paused-request-lines-block-clients.md) | fixed | `MemoryLimitIT.servesLargePutBesideClientsThatPauseInRequestLine` |
 | [A node connects to itself on a stopped peer's port](peer-self-connection-blocks-restart.md) | fixed | `PeerConnectionsTest` (the proof of the role `SENDER`) |
 | [17 pipelined requests get no response](pipelined-requests-get-no-response.md) | fixed | `HttpConnectionTest.suspendsReadingAndAnswersAllPipelinedRequests` |
 | [The platform `MBeanServer` found no bean](platform-bean-server-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |

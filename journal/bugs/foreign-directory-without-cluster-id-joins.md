@@ -1,4 +1,4 @@
-# Another cluster's node directory from before 0.4.0 is accepted
+# The upgrade to 0.4.0 accepts another cluster's node directory
 
 - State: open
 - Found by: a code review
@@ -6,7 +6,8 @@
 
 ## Symptom
 
-As in [node-directory-of-another-cluster-joins](node-directory-of-another-cluster-joins.md), for a directory without `cluster-id`.
+As in [node-directory-of-another-cluster-joins](node-directory-of-another-cluster-joins.md), if the directory is in place at the node's first start
+on 0.4.0 on that machine, and `--restored` is not given.
 
 ## Cause
 
@@ -14,5 +15,7 @@ Nothing in such a directory names its cluster, and the directories of earlier re
 
 ## Fix
 
-No local check can decide it. Comparing the node's entries and state with the leader's could, but needs a change of the library's protocol,
-which was not tried. Discarding such a directory is unsound, because it may be the last intact one.
+Restored directories are [quarantined](foreign-backup-without-cluster-id-joins.md). That cannot extend to an upgrade, in which no node has an id.
+
+The peers cannot decide it either. They remember one storage id of the node, and its own directory has another if it restarted while they were down.
+Indexes and terms can match. States can be compared only at the same index, which a peer that has compacted its log may no longer have.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`
+- Test: `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`, `newestRunningBackupWinsIfItsNodeWasAddedLater`
 
 ## Symptom
 
@@ -14,7 +14,8 @@ A trusted majority elected a leader although a running voter refused it for its 
 
 ## Fix
 
-The pre-vote of a trusted node waits for every voter until its timeout, and fails if one refuses. That costs one election timeout if a voter is down.
+The pre-vote of a trusted node lasts until its timeout, and fails if a voter refuses. That costs one election timeout.
+A node that was added after the older backups is never asked, so a vote request with a newer log ends the pre-vote too.
 A backup that starts after the election is still lost; see [trusted-undetected-copy-loses-writes](trusted-undetected-copy-loses-writes.md).
 
 At first only the manual changed, to trust exactly a bare majority. That needed the operator to know the newest backup.

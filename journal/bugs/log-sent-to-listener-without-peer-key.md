@@ -17,5 +17,4 @@ Only the connecting end proved the key.
 In version 2 of the peer protocol, both ends prove it over both challenges, both ids and their own role.
 A node of an earlier release cannot, and a fallback would keep the hole. So the upgrade stops all nodes.
 
-A follower forwards a request, which carries the token, only while its peer connection to that address is authenticated.
-The HTTP connection itself has no proof, so a listener that takes the address within 3 s of a silent failure can still get the token.
+For forwarded requests, see [forwarded-request-exposes-token](forwarded-request-exposes-token.md).

@@ -15,4 +15,4 @@ Each large request reserved the size of the largest possible one, 320 KiB.
 ## Fix
 
 An upload reserves its head and twice its `Content-Length`.
-A request that pauses inside a long request line has no known size, and still reserves 320 KiB until its timeout.
+A request that pauses inside a long request line has no known size; see [paused-request-lines-block-clients](paused-request-lines-block-clients.md).

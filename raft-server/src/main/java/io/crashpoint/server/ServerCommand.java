@@ -6,12 +6,14 @@ import io.crashpoint.raft.StartMode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
+import io.crashpoint.server.config.DirectoryQuarantine;
 import io.crashpoint.server.config.MemoryLimits;
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.server.http.ClientLimits;
 import io.crashpoint.server.http.HttpApi;
 import io.crashpoint.server.http.HttpConnection;
+import io.crashpoint.server.http.RequestAuthenticator;
 import io.crashpoint.server.network.NodeListener;
 import io.crashpoint.server.network.PeerConnections;
 import io.crashpoint.server.network.PeerReceiver;
@@ -112,7 +114,10 @@ final class ServerCommand implements Callable<Integer> {
       throws IOException {
     AccessToken token = AccessToken.readFile(directory.getTokenFile());
     AccessToken peerKey = AccessToken.readFile(directory.getPeerKeyFile());
+    DirectoryQuarantine quarantine = new DirectoryQuarantine(directory.getNodeDirectory(nodeId));
+    quarantine.quarantineUnidentifiedBackup(restored, diskTrusted);
     Path nodeDirectory = directory.prepareNodeDirectory(nodeId, peerKey);
+    quarantine.markIdentified();
     CopyDetector copyDetector = new CopyDetector(nodeDirectory);
     StartMode startMode = copyDetector.chooseStartMode(restored, diskTrusted);
     if (diskTrusted) {
@@ -147,16 +152,25 @@ final class ServerCommand implements Callable<Integer> {
             limits,
             recorder,
             peers);
-    HttpApi api = new HttpApi(nodeId, node, addresses, token, peers::isAuthenticated);
+    HttpApi api = new HttpApi(nodeId, node, addresses, peers::findForwardingProofs);
+    RequestAuthenticator authenticator = new RequestAuthenticator(token);
     ClientLimits clientLimits = new ClientLimits(limits.getRequestBytes());
     NodeListener.bindPort(
         new InetSocketAddress(
             Objects.requireNonNullElse(listenHost, address.host()), address.port()),
         eventLoops,
         (pipeline, onAdmitted) ->
-            PeerReceiver.addHandlers(pipeline, nodeId, peerKey, node::receiveMessage, onAdmitted),
+            PeerReceiver.addHandlers(
+                pipeline,
+                nodeId,
+                peerKey,
+                node::receiveMessage,
+                proofs -> {
+                  authenticator.acceptProofs(proofs, pipeline.channel());
+                  onAdmitted.run();
+                }),
         (pipeline, onAdmitted) ->
-            HttpConnection.addHandlers(pipeline, api, token, clientLimits, onAdmitted));
+            HttpConnection.addHandlers(pipeline, api, authenticator, clientLimits, onAdmitted));
 
     ScheduledExecutorService timers = Executors.newScheduledThreadPool(4);
     timers.scheduleWithFixedDelay(

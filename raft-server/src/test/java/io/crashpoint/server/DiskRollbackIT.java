@@ -51,6 +51,9 @@ class DiskRollbackIT extends RollbackFixture {
         "a node logs why it waits",
         () -> (readLog(voters[1]) + readLog(voters[2])).contains("waiting for more voters"));
     startNode(leader, false);
+    // Four of five may include two old copies, so they need not serve.
+    cluster.waitForStatus(leader, "it runs", status -> true);
+    assertNeverAnswers(404, voters[1], "GET", KEY);
     startNode(newLeader, false);
     assertValue(voters[0], "saved");
   }

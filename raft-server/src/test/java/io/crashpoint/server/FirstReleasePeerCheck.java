@@ -1,7 +1,8 @@
 package io.crashpoint.server;
 
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A replaced node of release 0.1.0 starts again. {@code .ci/previous-release} runs it. */
 class FirstReleasePeerCheck extends RollbackFixture {
@@ -10,8 +11,14 @@ class FirstReleasePeerCheck extends RollbackFixture {
   private static final int C = 2;
   private static final int D = 3;
 
-  @Test
-  void replacedNodeAndOldCopyGrantNoSecondLock() throws Exception {
+  /** The server refuses the handshake. In another host, the library must refuse the messages. */
+  @ParameterizedTest(name = "embedded: {0}")
+  @CsvSource({"false, protocol version is 1", "true, protocol of release 0.1.0"})
+  void replacedNodeAndOldCopyGrantNoSecondLock(boolean embedded, String expectedMessage)
+      throws Exception {
+    if (embedded) {
+      defaultHome = TestCluster.createEmbeddingHome(directory.resolve("home"));
+    }
     String firstHome = TestCluster.getHome("0.1.0");
     String previousHome = TestCluster.getHome("0.2.0");
     startVoters(List.of(previousHome, previousHome, firstHome));
@@ -30,11 +37,15 @@ class FirstReleasePeerCheck extends RollbackFixture {
     proxy.addNode(D, cluster.getAddress(D).port());
     startNode(previousHome, D, false);
     cluster.retryRequest(A, "PUT", "/v1/voters", "A,B,D");
-    cluster.killNodes(A, B, D);
-    for (int nodeId : new int[] {A, B, D}) {
-      startNode(nodeId, false);
+    cluster.waitUntilConfirmed(D);
+    int[][] upgradeGroups = embedded ? new int[][] {{A}, {B}, {D}} : new int[][] {{A, B, D}};
+    for (int[] nodeIds : upgradeGroups) {
+      cluster.killNodes(nodeIds);
+      for (int nodeId : nodeIds) {
+        startNode(nodeId, false);
+      }
+      cluster.waitUntilConfirmed(nodeIds);
     }
-    cluster.waitUntilConfirmed(A, B, D);
     cluster.retryRequest(A, "PUT", LOCK, "first owner");
 
     proxy.separateNodes(B, C);
@@ -43,8 +54,7 @@ class FirstReleasePeerCheck extends RollbackFixture {
 
     assertNeverAnswers(200, C, "PUT", LOCK);
     assertNeverAnswers(200, B, "PUT", LOCK);
-    TestCluster.waitUntil(
-        "B logs why it refuses C", () -> readLog(B).contains("protocol version is 1"));
+    TestCluster.waitUntil("B logs why it refuses C", () -> readLog(B).contains(expectedMessage));
     proxy.separateNodes();
     assertValue(B, "first owner");
   }

@@ -94,13 +94,15 @@ class HttpApiIT {
   @Test
   void refusesPutsWhileStoreExceedsItsShareOfHeap() throws Exception {
     int keyCount = 260;
+    String value = "x".repeat(65_536);
+    List<Integer> statuses = new ArrayList<>();
     for (int key = 0; key < keyCount; key++) {
-      assertThat(
-              cluster
-                  .sendRequest(follower, "PUT", "/v1/keys/large" + key, "x".repeat(65_536))
-                  .statusCode())
-          .isIn(key < 240 ? List.of(200) : List.of(200, 507));
+      statuses.add(
+          cluster.sendRequest(follower, "PUT", "/v1/keys/large" + key, value).statusCode());
     }
+    // 248 puts exceed 1/16 of the usable heap. Other tests may have left one value of this size.
+    assertThat(statuses).containsOnly(200, 507).isSorted();
+    assertThat(statuses.indexOf(507)).isBetween(247, 248);
     assertResponse(507, "delete keys", "PUT", "/v1/keys/d", "x");
     for (int key = 0; key < keyCount / 2; key++) {
       assertResponse(200, "index", "DELETE", "/v1/keys/large" + key, "");

@@ -4,17 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.ServerSettings;
+import io.crashpoint.server.http.ApiClient;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Loads within the documented limits, on one voter with a heap of 256 MiB. */
 class MemoryLimitIT {
@@ -44,7 +48,8 @@ class MemoryLimitIT {
     while (keyCount < 300 && putValue("key" + keyCount) == 200) {
       keyCount++;
     }
-    assertThat(keyCount).isBetween(240, 256);
+    // Without one survivor space, the heap has 247.5 MiB.
+    assertThat(keyCount).isEqualTo(248);
     assertThat(putValue("other")).isEqualTo(507);
     cluster.killNodes(0);
     cluster.startNodes(0);
@@ -77,6 +82,28 @@ class MemoryLimitIT {
         .isSubsetOf("HTTP/1.1 200", "HTTP/1.1 503", "HTTP/1.1 504");
     assertThat(cluster.retryRequest(0, "GET", "/v1/keys/key", "")).isEqualTo(VALUE);
     assertThat(Files.readString(cluster.getLogFile(0))).doesNotContain("OutOfMemoryError");
+  }
+
+  /** The first case uses all permits of large requests, and the second all connections. */
+  @ParameterizedTest
+  @CsvSource({"26, 10000", "1100, 1"})
+  void servesLargePutBesideClientsThatPauseInRequestLine(int clientCount, int keyBytes)
+      throws Exception {
+    byte[] prefix = ("PUT /v1/keys/" + "k".repeat(keyBytes)).getBytes(StandardCharsets.US_ASCII);
+    NodeAddress address = cluster.getAddress(0);
+    while (sockets.size() < clientCount) {
+      Socket socket = new Socket(address.host(), address.port());
+      sockets.add(socket);
+      socket.getOutputStream().write(prefix);
+    }
+    // The node does not report that it has read the prefixes.
+    Thread.sleep(500);
+
+    String url = address.formatUrl() + "/v1/keys/key?expected=" + VALUE;
+    var response =
+        new ApiClient(cluster.token).sendRequest("PUT", url, VALUE, Duration.ofSeconds(90));
+
+    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
   }
 
   private int putValue(String key) throws Exception {

@@ -3,6 +3,8 @@ package io.crashpoint.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.server.config.ServerSettings;
+import java.nio.file.Files;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,30 @@ class RestoreIT extends RollbackFixture {
     }
     cluster.assertStartRefused(0, "--restored", "belongs to another cluster");
     assertThat(cluster.directory.getNodeDirectory(0).resolve("incarnation")).doesNotExist();
+  }
+
+  @Test
+  void ignoresEntriesOfAnotherClusterWithoutClusterId() throws Exception {
+    try (var other = new TestCluster(directory.resolve("other"), 1, ServerSettings.DEFAULTS)) {
+      // A trusted start gives the foreign entries the higher term.
+      other.startNode(TestCluster.HOME, 0, List.of("--trust-disk"));
+      other.retryRequest(0, "PUT", KEY, "foreign");
+      other.copyNodeData(0, getCopyDirectory(0));
+    }
+    Files.delete(getCopyDirectory(0).resolve("cluster-id"));
+    Files.delete(getCopyDirectory(0).resolve("acknowledged-index"));
+    startVoters(Collections.nCopies(3, TestCluster.HOME));
+    cluster.waitUntilConfirmed(0, 1, 2);
+    cluster.retryRequest(0, "PUT", KEY, "saved");
+
+    cluster.killNodes(1, 2);
+    restoreNode(0, true);
+    startNode(1, false);
+    startNode(2, false);
+
+    assertThat(cluster.waitForStatus(0, "it runs", status -> true).get("term").asLong())
+        .isLessThan(1 << 20);
+    assertValue(0, "saved");
   }
 
   @Test

@@ -25,6 +25,7 @@ abstract class RollbackFixture {
   @TempDir Path directory;
   final PartitionProxy proxy = new PartitionProxy();
   TestCluster cluster;
+  String defaultHome = TestCluster.HOME;
 
   /** Starts voter N from the build in {@code homes[N]}, and waits for a first write. */
   void startVoters(List<String> homes) throws Exception {
@@ -51,7 +52,7 @@ abstract class RollbackFixture {
   }
 
   void startNode(int nodeId, boolean restored) throws IOException {
-    startNode(TestCluster.HOME, nodeId, restored);
+    startNode(defaultHome, nodeId, restored);
   }
 
   void startNode(String home, int nodeId, boolean restored) throws IOException {

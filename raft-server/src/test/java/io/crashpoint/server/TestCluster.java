@@ -77,6 +77,23 @@ final class TestCluster implements AutoCloseable {
         .toString();
   }
 
+  /** Builds the server of 0.3.0 with the current library in {@code home}, like an embedder. */
+  static String createEmbeddingHome(Path home) throws IOException {
+    Path jarDirectory = Files.createDirectories(home.resolve("server"));
+    for (String source : List.of(getHome("0.3.0"), HOME)) {
+      try (Stream<Path> jars = Files.list(Path.of(source, "server"))) {
+        for (Path jar : jars.toList()) {
+          boolean library =
+              jar.getFileName().toString().matches("crashpoint-raft(-[0-9].*)?\\.jar");
+          if (library == source.equals(HOME)) {
+            Files.copy(jar, jarDirectory.resolve(jar.getFileName()));
+          }
+        }
+      }
+    }
+    return home.toString();
+  }
+
   /** Returns a builder that runs the packaged service with {@code arguments}. */
   static ProcessBuilder createProcess(String... arguments) {
     return createProcess(HOME, List.of(arguments));
@@ -165,9 +182,10 @@ final class TestCluster implements AutoCloseable {
     Files.move(copy, directory.getNodeDirectory(nodeId));
   }
 
-  /** Restores {@code copy} without the file by which the server would detect it. */
+  /** Restores {@code copy} without the files by which the server would detect it. */
   void restoreVolumeSnapshot(int nodeId, Path copy) throws IOException {
     Files.deleteIfExists(copy.resolve("marker-state"));
+    Files.deleteIfExists(directory.path().resolve(NodeNames.formatName(nodeId) + ".identified"));
     restoreFileCopy(nodeId, copy);
   }
 

@@ -114,6 +114,42 @@ class RestoredMajorityTest {
     }
   }
 
+  /** The older backups do not know the newest, and are a quorum of their own voters. */
+  @ParameterizedTest
+  @CsvSource({"1, 3", "2, 3", "3, 4", "3, 5"})
+  void newestRunningBackupWinsIfItsNodeWasAddedLater(int initialCount, int voterCount)
+      throws IOException {
+    try (TestCluster cluster =
+        TestCluster.startServing(directory, TestCluster.SETTINGS, initialCount, voterCount)) {
+      int newestId = voterCount - 1;
+      for (int nodeId = 0; nodeId < initialCount; nodeId++) {
+        TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+      }
+      cluster.awaitResult(
+          cluster.getNode(A).changeVoters(NodeSet.of(IntStream.range(0, voterCount).toArray())));
+      cluster.writeText("b");
+      cluster.awaitText(newestId, "ab");
+      TestFiles.copyTree(cluster.getDirectory(newestId), directory.resolve("backup-" + newestId));
+      IntStream.range(initialCount, newestId).forEach(cluster::stopNode);
+      int[] restoredIds =
+          IntStream.concat(IntStream.of(newestId), IntStream.range(0, initialCount)).toArray();
+
+      // Each restore draws other election timeouts.
+      for (int restoreCount = 0; restoreCount < 10; restoreCount++) {
+        IntStream.of(restoredIds).forEach(cluster::stopNode);
+        cluster.runFor(10);
+        for (int nodeId : restoredIds) {
+          TestFiles.deleteTree(cluster.getDirectory(nodeId));
+          TestFiles.copyTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+          cluster.startNode(nodeId, StartMode.TRUSTED);
+        }
+
+        assertThat(cluster.awaitLeader()).isEqualTo(newestId);
+        cluster.awaitText(A, "ab");
+      }
+    }
+  }
+
   @Test
   void separatelyTrustedBackupsServeAfterNormalStart() throws IOException {
     List<Integer> voters = List.of(A, B, C);

@@ -44,6 +44,10 @@ final class AsyncSemaphore {
     grantPermits();
   }
 
+  synchronized boolean hasWaiters() {
+    return !waitingWeights.isEmpty();
+  }
+
   /** Completes the permits outside the lock, because that runs their callbacks. */
   private void grantPermits() {
     admitWaiters().forEach(permit -> permit.complete(null));

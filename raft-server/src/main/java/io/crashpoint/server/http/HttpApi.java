@@ -1,6 +1,5 @@
 package io.crashpoint.server.http;
 
-import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.RaftException;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.node.KeyValueNode;
@@ -16,7 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,12 +40,10 @@ public final class HttpApi {
       int nodeId,
       KeyValueNode node,
       AddressResolver addresses,
-      AccessToken token,
-      IntPredicate authenticatedPeers) {
+      IntFunction<@Nullable ForwardingProofs> proofsOfPeer) {
     keys = new KeyEndpoints(node);
     cluster = new ClusterEndpoints(node, addresses);
-    forwarder =
-        new LeaderForwarder(nodeId, node.getRaftNode(), addresses, token, authenticatedPeers);
+    forwarder = new LeaderForwarder(nodeId, node.getRaftNode(), addresses, proofsOfPeer);
   }
 
   /** Returns a future that never fails. */

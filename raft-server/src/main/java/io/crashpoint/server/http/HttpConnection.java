@@ -1,6 +1,5 @@
 package io.crashpoint.server.http;
 
-import io.crashpoint.launcher.AccessToken;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;
@@ -12,6 +11,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
@@ -33,6 +33,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   public static final String LEADER_HEADER = "Crashpoint-Leader";
   static final int PERMIT_TIMEOUT_SECONDS = 10;
+  static final int PROGRESS_INTERVAL_SECONDS = 2;
+  private static final int MIN_PROGRESS_BYTES = 1024;
   private static final int LINGER_TIMEOUT_SECONDS = 5;
 
   private enum State {
@@ -45,23 +47,25 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private final Function<ApiRequest, CompletableFuture<ApiResponse>> api;
-  private final AccessToken token;
+  private final RequestAuthenticator authenticator;
   private final ClientLimits limits;
   private final Runnable onAdmitted;
   private State state = State.READING;
-  private RequestReader reader = new RequestReader();
+  private RequestReader reader;
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private boolean inputClosed;
   private @Nullable CompletableFuture<Void> permit;
   private @Nullable Future<?> timer;
+  private @Nullable Future<?> progressTimer;
 
   HttpConnection(
       Function<ApiRequest, CompletableFuture<ApiResponse>> api,
-      AccessToken token,
+      RequestAuthenticator authenticator,
       ClientLimits limits,
       Runnable onAdmitted) {
     this.api = api;
-    this.token = token;
+    this.authenticator = authenticator;
+    reader = new RequestReader(authenticator);
     this.limits = limits;
     this.onAdmitted = onAdmitted;
   }
@@ -72,10 +76,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   public static void addHandlers(
       ChannelPipeline pipeline,
       HttpApi api,
-      AccessToken token,
+      RequestAuthenticator authenticator,
       ClientLimits limits,
       Runnable onAdmitted) {
-    pipeline.addLast(new HttpConnection(api::handleRequest, token, limits, onAdmitted));
+    pipeline.addLast(new HttpConnection(api::handleRequest, authenticator, limits, onAdmitted));
   }
 
   @Override
@@ -83,14 +87,27 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     // A client may close its sending half and still expect the responses.
     context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     context.pipeline().addFirst(new HttpResponseEncoder());
-    if (limits.connectionPermits.tryAcquire()) {
-      context.channel().closeFuture().addListener(future -> limits.connectionPermits.release());
+    Runnable evictAction = () -> context.executor().execute(() -> evictConnection(context));
+    if (limits.addConnection(this, evictAction)) {
+      context.channel().closeFuture().addListener(future -> limits.removeConnection(this));
       onAdmitted.run();
       restartTimer(context, IDLE_TIMEOUT_SECONDS);
     } else {
-      String message = ClientLimits.MAX_CONNECTION_COUNT + " connections are already open";
-      sendResponse(context, ApiResponse.createError(503, message), false);
+      refuseConnection(context);
     }
+  }
+
+  private void refuseConnection(ChannelHandlerContext context) {
+    String message = ClientLimits.MAX_CONNECTION_COUNT + " connections are already open";
+    sendResponse(context, ApiResponse.createError(503, message), false);
+  }
+
+  /** The connection no longer counts in any limit, so it must not linger. */
+  private void evictConnection(ChannelHandlerContext context) {
+    if (state == State.READING || state == State.WAITING_FOR_PERMIT) {
+      refuseConnection(context);
+    }
+    context.close();
   }
 
   @Override
@@ -152,7 +169,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void readRequest(ChannelHandlerContext context) {
     reader.readBytes(context, input);
-    ApiResponse refusal = reader.findRefusal(token);
+    if (reader.isAuthenticated() && !limits.markAuthenticated(this)) {
+      // The eviction is already queued on this event loop.
+      return;
+    }
+    ApiResponse refusal = reader.findRefusal();
     if (refusal != null) {
       sendResponse(context, refusal, refusal.status() == 413 && reader.allowsNextRequest());
     } else if (reader.isComplete()) {
@@ -181,7 +202,31 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     restartTimer(context, PERMIT_TIMEOUT_SECONDS);
     permit = limits.largeRequestPermits.requestPermit(reader.estimateMemoryBytes());
     permit.thenRun(
-        () -> runInState(context, State.WAITING_FOR_PERMIT, () -> startReading(context)));
+        () ->
+            runInState(
+                context,
+                State.WAITING_FOR_PERMIT,
+                () -> {
+                  startReading(context);
+                  scheduleProgressCheck(context);
+                }));
+  }
+
+  /** Takes the permit from a stalled request once another request waits for one. */
+  private void scheduleProgressCheck(ChannelHandlerContext context) {
+    long requiredBytes = countRequestBytes() + MIN_PROGRESS_BYTES;
+    Runnable check =
+        () -> {
+          if (state == State.READING
+              && countRequestBytes() < requiredBytes
+              && limits.largeRequestPermits.hasWaiters()) {
+            String message = "this large request stalled while others were waiting; retry";
+            sendResponse(context, ApiResponse.createError(503, message), false);
+          } else {
+            scheduleProgressCheck(context);
+          }
+        };
+    progressTimer = context.executor().schedule(check, PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
   }
 
   private void startReading(ChannelHandlerContext context) {
@@ -194,8 +239,12 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     state = State.RESPONDING;
     restartTimer(context, IDLE_TIMEOUT_SECONDS);
     Runnable onWritten = keepAlive ? () -> state = State.ANSWERED : () -> closeOutput(context);
+    FullHttpResponse message = response.createMessage(keepAlive, !reader.isHeadRequest());
+    if (reader.getResponseProof() != null) {
+      message.headers().set(LeaderForwarder.FORWARDED_HEADER, reader.getResponseProof());
+    }
     context
-        .writeAndFlush(response.createMessage(keepAlive, !reader.isHeadRequest()))
+        .writeAndFlush(message)
         .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
         .addListener(future -> runInState(context, State.RESPONDING, onWritten));
   }
@@ -266,10 +315,13 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void releaseRequest() {
-    reader = new RequestReader();
+    reader = new RequestReader(authenticator);
     if (permit != null) {
       limits.largeRequestPermits.releasePermit(permit);
       permit = null;
+    }
+    if (progressTimer != null) {
+      progressTimer.cancel(false);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.crashpoint.server.http;
 
-import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeAddress;
@@ -18,7 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntPredicate;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats a request at the leader. A redirect would not do: HTTP clients drop the token when they
@@ -41,8 +41,7 @@ final class LeaderForwarder {
   private final int nodeId;
   private final RaftNode raftNode;
   private final AddressResolver addresses;
-  private final AccessToken token;
-  private final IntPredicate authenticatedPeers;
+  private final IntFunction<@Nullable ForwardingProofs> proofsOfPeer;
   private final AsyncSemaphore connectionPermits;
   private final Executor releaseExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("forwarder", true));
@@ -52,13 +51,11 @@ final class LeaderForwarder {
       int nodeId,
       RaftNode raftNode,
       AddressResolver addresses,
-      AccessToken token,
-      IntPredicate authenticatedPeers) {
+      IntFunction<@Nullable ForwardingProofs> proofsOfPeer) {
     this.raftNode = raftNode;
     this.nodeId = nodeId;
     this.addresses = addresses;
-    this.token = token;
-    this.authenticatedPeers = authenticatedPeers;
+    this.proofsOfPeer = proofsOfPeer;
     connectionPermits =
         new AsyncSemaphore(
             () -> MAX_TOTAL_CONNECTIONS / Math.max(1, addresses.getNodeIds().size() - 1));
@@ -90,15 +87,15 @@ final class LeaderForwarder {
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing follows the cancellation.
   private CompletableFuture<ApiResponse> sendRequest(
       ApiRequest request, int leaderId, NodeAddress leader, CompletableFuture<ApiResponse> answer) {
-    // Another process may have taken the port of a stopped leader, and must not get the token.
-    if (!authenticatedPeers.test(leaderId)) {
+    // Another process may have taken the port of a stopped leader.
+    ForwardingProofs proofs = proofsOfPeer.apply(leaderId);
+    if (proofs == null) {
       return CompletableFuture.failedFuture(new ConnectException());
     }
     HttpRequest forwardedRequest =
         HttpRequest.newBuilder(URI.create(leader.formatUrl() + escapeTarget(request.uri())))
             .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
-            .header("Authorization", token.formatHeader())
-            .header(FORWARDED_HEADER, "true")
+            .header(FORWARDED_HEADER, proofs.requestProof())
             .build();
     CompletableFuture<HttpResponse<byte[]>> exchange =
         client.sendAsync(forwardedRequest, HttpResponse.BodyHandlers.ofByteArray());
@@ -108,13 +105,27 @@ final class LeaderForwarder {
             exchange.cancel(true);
           }
         });
-    return exchange.thenApply(
-        response ->
-            new ApiResponse(
-                response.statusCode(),
-                response.headers().firstValue("Content-Type").orElse("application/json"),
-                response.body(),
-                leader.formatUrl()));
+    return exchange
+        .thenCompose(response -> verifyResponse(response, proofs))
+        .thenApply(
+            response ->
+                new ApiResponse(
+                    response.statusCode(),
+                    response.headers().firstValue("Content-Type").orElse("application/json"),
+                    response.body(),
+                    leader.formatUrl()));
+  }
+
+  /** The leader omits the proof only if it refuses the connection, or the request proof expired. */
+  private static CompletableFuture<HttpResponse<byte[]>> verifyResponse(
+      HttpResponse<byte[]> response, ForwardingProofs proofs) {
+    if (response.headers().allValues(FORWARDED_HEADER).contains(proofs.responseProof())) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return CompletableFuture.failedFuture(
+        response.statusCode() == 401 || response.statusCode() == 503
+            ? new ApiException(503, "the leader refused this node's connection; retry")
+            : new IOException("the response from the leader's address has no proof of peer-key"));
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.crashpoint.server.http;
 
-import io.crashpoint.launcher.AccessToken;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,11 +28,18 @@ import org.jspecify.annotations.Nullable;
 final class RequestReader {
   private final Decoder decoder = new Decoder();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private final RequestAuthenticator authenticator;
   private @Nullable HttpRequest head;
+  private @Nullable String responseProof;
+  private boolean authenticated;
   private @Nullable Throwable failure;
   private boolean oversized;
   private boolean complete;
   private long byteCount;
+
+  RequestReader(RequestAuthenticator authenticator) {
+    this.authenticator = authenticator;
+  }
 
   /** Consumes {@code input} up to the end of the request, or up to an incomplete line. */
   void readBytes(ChannelHandlerContext context, ByteBuf input) {
@@ -67,6 +73,15 @@ final class RequestReader {
     return Math.min(ClientLimits.MAX_REQUEST_BYTES, byteCount - body.size() + 2 * bodyBytes);
   }
 
+  boolean isAuthenticated() {
+    return authenticated;
+  }
+
+  /** Returns null unless a peer forwarded the request. */
+  @Nullable String getResponseProof() {
+    return responseProof;
+  }
+
   boolean isComplete() {
     return complete;
   }
@@ -93,14 +108,14 @@ final class RequestReader {
   }
 
   /** Returns the error that the bytes so far call for, if any. */
-  @Nullable ApiResponse findRefusal(AccessToken token) {
+  @Nullable ApiResponse findRefusal() {
     if (failure != null) {
       return ApiResponse.createError(400, "malformed request: " + failure.getMessage());
     }
     if (head == null) {
       return null;
     }
-    if (!token.matchesHeader(head.headers().get(HttpHeaderNames.AUTHORIZATION))) {
+    if (!authenticated) {
       return ApiResponse.createError(
           401, "send the header 'Authorization: Bearer TOKEN' with the cluster's token");
     }
@@ -128,6 +143,8 @@ final class RequestReader {
       failure = part.decoderResult().cause();
     } else if (part instanceof HttpRequest request) {
       head = request;
+      responseProof = authenticator.findResponseProof(request.headers());
+      authenticated = responseProof != null || authenticator.matchesToken(request.headers());
       oversized = HttpUtil.getContentLength(request, 0L) > ClientLimits.MAX_VALUE_BYTES;
     } else if (part instanceof HttpContent chunk) {
       oversized |= body.size() + chunk.content().readableBytes() > ClientLimits.MAX_VALUE_BYTES;

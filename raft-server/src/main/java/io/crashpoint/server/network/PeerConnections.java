@@ -5,6 +5,7 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.MessageCodec;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.server.http.ForwardingProofs;
 import io.crashpoint.server.node.PeerSender;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
@@ -32,6 +33,7 @@ public final class PeerConnections implements PeerSender {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int MAX_WRITES_PER_FLUSH = 256;
   private static final AttributeKey<NodeAddress> ADDRESS = AttributeKey.valueOf("peer-address");
+  private static final AttributeKey<ForwardingProofs> PROOFS = AttributeKey.valueOf("peer-proofs");
 
   private final int nodeId;
   private final AccessToken peerKey;
@@ -86,10 +88,10 @@ public final class PeerConnections implements PeerSender {
     }
   }
 
-  /** Returns whether the process at the address of {@code peerId} has proved the peer key. */
-  public boolean isAuthenticated(int peerId) {
+  /** Returns null unless the process at the address of {@code peerId} has proved the peer key. */
+  public @Nullable ForwardingProofs findForwardingProofs(int peerId) {
     Channel channel = authenticatedChannels.get(peerId);
-    return channel != null && isCurrent(channel, peerId);
+    return channel != null && isCurrent(channel, peerId) ? channel.attr(PROOFS).get() : null;
   }
 
   private boolean isCurrent(Channel channel, int peerId) {
@@ -146,6 +148,7 @@ public final class PeerConnections implements PeerSender {
         handshakeTimer.cancel(false);
         handshakeTimer = null;
         context.pipeline().addFirst(PeerProtocol.createKeepAliveHandler());
+        context.channel().attr(PROOFS).set(transcript.computeForwardingProofs(peerKey));
         authenticatedChannels.put(peerId, context.channel());
       }
     }

@@ -3,6 +3,7 @@ package io.crashpoint.server.network;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.MessageCodec;
 import io.crashpoint.server.config.Hmac;
+import io.crashpoint.server.http.ForwardingProofs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,6 +18,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
+import java.util.HexFormat;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
@@ -66,9 +68,19 @@ final class PeerProtocol {
     }
 
     byte[] computeProof(AccessToken key, Role role) {
-      byte roleByte = (byte) (role == Role.SENDER ? 0 : 1);
+      return deriveSecret(key, role == Role.SENDER ? 0 : 1);
+    }
+
+    ForwardingProofs computeForwardingProofs(AccessToken key) {
+      HexFormat hex = HexFormat.of();
+      return new ForwardingProofs(
+          hex.formatHex(deriveSecret(key, 2)), hex.formatHex(deriveSecret(key, 3)));
+    }
+
+    /** Each use of the transcript has its own {@code label}. */
+    private byte[] deriveSecret(AccessToken key, int label) {
       return Hmac.computeHmac(
-          key, ByteBuffer.allocate(1 + bytes.length).put(roleByte).put(bytes).array());
+          key, ByteBuffer.allocate(1 + bytes.length).put((byte) label).put(bytes).array());
     }
 
     void verifyProof(AccessToken key, Role role, ByteBuf proof) {

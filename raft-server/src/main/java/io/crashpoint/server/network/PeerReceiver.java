@@ -3,6 +3,7 @@ package io.crashpoint.server.network;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.Message;
 import io.crashpoint.raft.MessageCodec;
+import io.crashpoint.server.http.ForwardingProofs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -12,6 +13,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +41,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private final AccessToken peerKey;
   private final MessageConsumer consumer;
   private final Future<?> handshakeTimer;
-  private final Runnable onAuthenticated;
+  private final Consumer<ForwardingProofs> onAuthenticated;
   private PeerProtocol.@Nullable Transcript transcript;
   private Stage stage = Stage.HELLO;
   private int senderId;
@@ -49,7 +51,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
       AccessToken peerKey,
       MessageConsumer consumer,
       Future<?> handshakeTimer,
-      Runnable onAuthenticated) {
+      Consumer<ForwardingProofs> onAuthenticated) {
     this.nodeId = nodeId;
     this.peerKey = peerKey;
     this.consumer = consumer;
@@ -62,7 +64,7 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
       int nodeId,
       AccessToken peerKey,
       MessageConsumer consumer,
-      Runnable onAuthenticated) {
+      Consumer<ForwardingProofs> onAuthenticated) {
     Future<?> handshakeTimer = PeerProtocol.scheduleClose(pipeline.channel());
     pipeline
         .addLast(
@@ -112,9 +114,9 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private void verifyProof(
       ChannelPipeline pipeline, PeerProtocol.Transcript handshake, ByteBuf proof) {
     handshake.verifyProof(peerKey, PeerProtocol.Role.SENDER, proof);
+    onAuthenticated.accept(handshake.computeForwardingProofs(peerKey));
     pipeline.writeAndFlush(
         Unpooled.wrappedBuffer(handshake.computeProof(peerKey, PeerProtocol.Role.RECEIVER)));
-    onAuthenticated.run();
     stage = Stage.MESSAGES;
     handshakeTimer.cancel(false);
     pipeline.addFirst(PeerProtocol.createKeepAliveHandler());

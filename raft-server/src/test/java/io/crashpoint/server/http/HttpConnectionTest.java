@@ -25,11 +25,13 @@ class HttpConnectionTest {
   private final List<String> targets = new ArrayList<>();
   private final CompletableFuture<Void> apiReady = new CompletableFuture<>();
   private AccessToken token;
+  private RequestAuthenticator authenticator;
   private EmbeddedChannel channel;
 
   @BeforeEach
   void openConnection(@TempDir Path directory) throws IOException {
     token = AccessToken.readOrCreateFile(directory.resolve("token"));
+    authenticator = new RequestAuthenticator(token);
     channel = createChannel();
   }
 
@@ -113,10 +115,62 @@ class HttpConnectionTest {
     }
   }
 
+  @Test
+  void requestLosesPermitOnlyIfItStallsWhileAnotherWaits() {
+    String request = formatRequest("/" + "a".repeat(5000), "", "x");
+    sendText(channel, request.substring(0, 500));
+    channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    assertThat(readStatuses(channel)).isEmpty();
+    EmbeddedChannel waiting = createChannel();
+    sendText(waiting, request.substring(0, 500));
+    sendText(waiting, request.substring(500));
+    sendText(channel, request.substring(500, 2000));
+    channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    assertThat(readStatuses(channel)).isEmpty();
+    assertThat(readStatuses(waiting)).isEmpty();
+
+    channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+
+    assertThat(readStatuses(channel)).containsExactly(503);
+    assertThat(readStatuses(waiting)).containsExactly(200);
+  }
+
+  @Test
+  void connectionLimitEvictsOnlyUnauthenticatedConnections() {
+    String request = formatRequest("/a", "", "x");
+    sendText(channel, "PUT /a");
+    for (int count = 0; count <= ClientLimits.MAX_CONNECTION_COUNT; count++) {
+      EmbeddedChannel client = createChannel();
+      sendText(client, request);
+      assertThat(readStatuses(client))
+          .containsExactly(count < ClientLimits.MAX_CONNECTION_COUNT ? 200 : 503);
+    }
+
+    assertThat(readStatuses(channel)).containsExactly(503);
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void requestProofExpiresWithPeerConnection() {
+    EmbeddedChannel peerChannel = new EmbeddedChannel();
+    authenticator.acceptProofs(new ForwardingProofs("request", "response"), peerChannel);
+    String request = "GET /a HTTP/1.1\r\nCrashpoint-Forwarded: request\r\n\r\n";
+    sendText(channel, request);
+    assertThat(readStatuses(channel)).containsExactly(200);
+
+    peerChannel.finishAndReleaseAll();
+    sendText(channel, request);
+
+    assertThat(readStatuses(channel)).containsExactly(401);
+  }
+
   private EmbeddedChannel createChannel() {
     EmbeddedChannel created = new EmbeddedChannel();
     created.freezeTime();
-    created.pipeline().addLast(new HttpConnection(this::handleRequest, token, limits, () -> {}));
+    created
+        .pipeline()
+        .addLast(new HttpConnection(this::handleRequest, authenticator, limits, () -> {}));
     return created;
   }
 

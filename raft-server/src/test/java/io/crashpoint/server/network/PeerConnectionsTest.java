@@ -71,13 +71,13 @@ class PeerConnectionsTest {
                 0, receiverId, input.readNBytes(challenge.length), challenge);
         writeFrame(output, challenge);
         input.skipNBytes(input.readInt());
-        assertThat(peers.isAuthenticated(1)).isFalse();
+        assertThat(peers.findForwardingProofs(1)).isNull();
         writeFrame(output, transcript.computeProof(listenerKey, role));
 
         assertThat(input.read())
             .as("a keep-alive, or the end of the stream")
             .isEqualTo(expectedUse ? 0 : -1);
-        assertThat(peers.isAuthenticated(1)).isEqualTo(expectedUse);
+        assertThat(peers.findForwardingProofs(1) != null).isEqualTo(expectedUse);
       }
     }
   }

@@ -83,7 +83,7 @@ class PeerReceiverTest {
         RECEIVER,
         peerKey,
         (id, message, size) -> received.add(message),
-        () -> {});
+        proofs -> {});
     return channel;
   }
 
