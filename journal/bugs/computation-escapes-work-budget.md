@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a benchmark](../second-upstream-score.md)
-- Test: none, because it would take minutes and depend on the speed of the machine
+- Test: `known-bugs/computation-escapes-work-budget/repro`
 
 ## Symptom
 
@@ -15,4 +15,7 @@ Most of the six runs were not investigated.
 
 ## Fix
 
-None, and no attempt. A limit on real time would make a verdict depend on the machine, so the budget has to count more kinds of work.
+In part: a run that still makes storage calls [is no longer an error](slow-correct-run-outlasts-time-limit.md) at the time limit.
+
+An endless loop with costly iterations stays an `error`, never a pass. A limit on real time would make a verdict depend on the machine.
+Counting the work would need a cost for every method of the JDK, and was not attempted.

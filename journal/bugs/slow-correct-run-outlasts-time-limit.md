@@ -17,4 +17,5 @@ computation, and a campaign waits only about a minute after its time limit.
 ## Fix
 
 Each storage call or probe restarts the timeout, locally and on a fleet. A slow run thus delays the verdict, up to the limit on one run.
-The storage calls within one probe, or within the replays of a violation, do not count. The original case was not repeated.
+Each replay of a violation restarts it too; a first version omitted those, so that a slow attribution turned its violation into an error.
+The storage calls within one probe or replay do not count. The original case was not repeated.

@@ -1,8 +1,8 @@
 # The watchdog once crashed JDK 25
 
-- State: open
+- State: fixed
 - Found by: [a campaign](../sofajraft-and-jgroups-targets.md)
-- Test: none, because the crash was never reproduced
+- Test: `WatchedContinuationCheck`, on JDK 25
 
 ## Symptom
 
@@ -10,9 +10,9 @@ The JVM crashed in `ThreadMXBean.getThreadInfo(id)`, for a thread that ran conti
 
 ## Cause
 
-Not established. The guess is that this call reads the thread without a safepoint, while it switches continuations.
+Without a stack frame, that call reads a thread that is still running. Called in a loop for a thread that switches continuations, it
+crashed Temurin 25.0.3 in `ThreadSnapshot::initialize` within ten seconds.
 
 ## Fix
 
-`WatchedTask` asks for one stack frame, which takes a safepoint, and nothing else calls that method. No later crash is recorded. The bug
-counts as open because that cure was not shown.
+`WatchedTask` asks for one stack frame, which takes a safepoint. The same loop then ran to its end.

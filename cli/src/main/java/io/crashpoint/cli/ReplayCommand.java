@@ -197,7 +197,8 @@ final class ReplayCommand implements Callable<Integer> {
       long chunkCount = scenario.settings().getSnapshotChunkCount();
       scenario = resizeSnapshots(scenario, build);
       String inconclusiveReason =
-          checkFidelity(config, build, chunkCount, scenario.settings().getSnapshotChunkCount());
+          checkFidelity(
+              config, build, isFile, chunkCount, scenario.settings().getSnapshotChunkCount());
       if (printScenario) {
         specification
             .commandLine()
@@ -271,7 +272,11 @@ final class ReplayCommand implements Callable<Integer> {
    * null.
    */
   private @Nullable String checkFidelity(
-      CampaignConfig config, Build build, long recordedChunkCount, long chunkCount) {
+      CampaignConfig config,
+      Build build,
+      boolean isFile,
+      long recordedChunkCount,
+      long chunkCount) {
     if (chunkCount > recordedChunkCount) {
       String change =
           "the largest chunk size raises the chunks of a snapshot from %s to %s"
@@ -279,10 +284,8 @@ final class ReplayCommand implements Callable<Integer> {
       specification.commandLine().getErr().println("note: " + change);
       return config.finding().isEmpty() ? null : change;
     }
-    return snapshotBytes == null
-            && configFile == null
-            && build.id().equals(config.finding().get("build"))
-        ? "the finding did not recur on the build on which it was found, so its file is edited or of another release"
+    return snapshotBytes == null && isFile
+        ? FindingRerun.checkOwnBuild(build, config).orElse(null)
         : null;
   }
 

@@ -175,6 +175,24 @@ class CheckedInputsIT {
     launcher.runCommand("check", "gate.yaml", "--target", "./raft").assertStatus(1);
   }
 
+  /** The class path of a JUnit test always has them. */
+  @Test
+  void theCheckersOwnJarsAmongTheDependenciesChangeNoRun() throws IOException {
+    Path bundle = directory.resolve("bundle");
+    launcher
+        .runProcess(List.of("cp", "-RL", Main.getHome() + "/targets/ratis", bundle.toString()))
+        .assertStatus(0);
+    try (var jars = Files.newDirectoryStream(Main.getHome().resolve("lib"), "crashpoint-*")) {
+      for (Path jar : jars) {
+        Files.copy(jar, bundle.resolve("dependencies/checker-" + jar.getFileName()));
+      }
+    }
+    Path file = launcher.writeFile("settle.yaml", "scenario_seed: 1\nsteps: [settle]");
+
+    assertThat(launcher.runCommand("replay", file, "--target", bundle).assertStatus(0).output())
+        .isEqualTo(launcher.runCommand("replay", file, "--target", "ratis").output());
+  }
+
   @Test
   void anAppleDoubleFileInTheLibraryIsNoClass() throws IOException {
     try (FileSystem jar = FileSystems.newFileSystem(faultyJar)) {

@@ -38,6 +38,15 @@ class FailureStatusIT {
     }
   }
 
+  @Test
+  void everyLineOfJavaOptsReachesTheJvm() {
+    String options = "-Xmx1g\r\n\n-Draft.mode=fast\n-XshowSettings:properties\n";
+    Launcher launcher = new Launcher(directory, Map.of("JAVA_OPTS", options));
+
+    assertThat(launcher.runCommand("--version").assertStatus(0).errors())
+        .contains("raft.mode = fast");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "check, 3",

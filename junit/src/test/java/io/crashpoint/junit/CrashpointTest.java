@@ -35,6 +35,17 @@ class CrashpointTest {
   }
 
   @Test
+  void findingThatDoesNotRecurOnItsOwnBuildIsUndecided(Crashpoint crashpoint) throws IOException {
+    CrashpointTarget annotation = CrashpointTest.class.getAnnotation(CrashpointTarget.class);
+    try (ClassPathBundle classPath = new ClassPathBundle(annotation, CrashpointTest.class)) {
+      String buildId = classPath.getBundle().computeBuildId();
+      Path file = writeFile("finding: {build: '" + buildId + "'}\nsteps: [settle]");
+      assertThatThrownBy(() -> crashpoint.replayFinding(file))
+          .hasMessageContaining("did not recur");
+    }
+  }
+
+  @Test
   void verifiesACorrectAdapter(Crashpoint crashpoint) {
     assertThat(crashpoint.verifyTarget())
         .filteredOn(result -> result.status() != CheckResult.Status.UNUSED)

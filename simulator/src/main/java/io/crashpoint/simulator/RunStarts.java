@@ -8,9 +8,13 @@ public final class RunStarts implements AutoCloseable {
 
   private final Runnable previousListener = LISTENER.get();
 
-  /** Calls {@code listener} before each run on the calling thread, until {@link #close}. */
+  /** Also calls {@code listener} before each run on the calling thread, until {@link #close}. */
   public RunStarts(Runnable listener) {
-    LISTENER.set(listener);
+    LISTENER.set(
+        () -> {
+          listener.run();
+          previousListener.run();
+        });
   }
 
   /** Returns a task whose runs are reported to the calling thread's listener, on any thread. */
@@ -23,7 +27,7 @@ public final class RunStarts implements AutoCloseable {
     };
   }
 
-  static void reportStart() {
+  public static void reportStart() {
     LISTENER.get().run();
   }
 

@@ -114,6 +114,10 @@ public final class BisectCheck {
     if (other != null) {
       return new Result(Answer.SKIP, "its scenario ends at another violation: " + other.message());
     }
+    String reason = FindingRerun.checkOwnBuild(build, finding).orElse(null);
+    if (reason != null) {
+      return new Result(Answer.SKIP, reason);
+    }
     // Another seed may elect another leader, so that many variants cannot complete their steps.
     return new Result(
         4 * passedCount >= variantCount ? Answer.GOOD : Answer.SKIP,

@@ -111,6 +111,14 @@ public final class FindingRerun {
     }
   }
 
+  /** Returns why a pass of {@code config} is no fix, if it is a finding of this very build. */
+  public static Optional<String> checkOwnBuild(Build build, CampaignConfig config) {
+    return build.id().equals(config.finding().get("build"))
+        ? Optional.of(
+            "the finding did not recur on the build on which it was found, so its file is edited or of another release, or a -D option is missing")
+        : Optional.empty();
+  }
+
   /**
    * For a {@code config} whose own scenario passes, returns a run with another timing that shows
    * its finding. Returns nothing if there is none, or if {@code config} is no finding.

@@ -1,6 +1,7 @@
 package io.crashpoint.campaign.task;
 
 import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.feedback.UncoveredSites;
@@ -82,6 +83,12 @@ public final class StateReports {
           TotalsChecks.listChecks(
               inputs.getSearchConfig(index), state.listSearches().get(index).getTotals())) {
         checks.add(new Check(check.name() + " of " + name, check.verdict(), check.detail()));
+      }
+    }
+    for (int index = 0; index < state.listSearches().size(); index++) {
+      if (state.listSearches().get(index).getTotals().getVerdict() == Verdict.PASS) {
+        FindingRerun.checkOwnBuild(build, inputs.getSearchConfig(index))
+            .ifPresent(reason -> checks.add(new Check("finding", Verdict.INCONCLUSIVE, reason)));
       }
     }
     checkDeterminism(state).ifPresent(checks::add);

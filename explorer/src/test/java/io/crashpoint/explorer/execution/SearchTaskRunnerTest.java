@@ -9,6 +9,7 @@ import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.simulator.RunStarts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SearchTaskRunnerTest {
   private final CompletableFuture<RunResult> neverCompleted = new CompletableFuture<>();
@@ -200,14 +203,19 @@ class SearchTaskRunnerTest {
     assertThat(totals.getUndecidedExamples().get(0).message()).contains("broken");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @Timeout(60)
-  void aSlowRunReportsItsProgress() {
+  void aSlowRunReportsItsProgress(boolean replaying) {
     AtomicBoolean reported = new AtomicBoolean();
     SearchTaskRunner.RunFunction slowRun =
         (run, state, seed) -> {
           while (!reported.get() && !neverCompleted.isDone()) {
-            seed.recordProgress();
+            if (replaying) {
+              RunStarts.reportStart();
+            } else {
+              seed.recordProgress();
+            }
           }
           return createResult(run, Verdict.PASS);
         };

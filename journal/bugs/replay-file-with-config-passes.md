@@ -1,0 +1,17 @@
+# A finding passed on its own build in every command but a plain `replay`
+
+- State: fixed
+- Found by: an independent model tester
+- Test: `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`, `CrashpointTest`
+
+## Symptom
+
+A finding needed a `-D` option. Without it, `replay --config`, `check` and JUnit passed its file, and `--bisect` answered `good`.
+
+## Cause
+
+Only `replay` compared the builds, and it took `--config` to mean a seed.
+
+## Fix
+
+All four use `FindingRerun.checkOwnBuild`, and are inconclusive.
