@@ -46,6 +46,14 @@ const coordinators = ["--coordinator", urls.join(",")];
 const worker = startCommand("worker", "--threads", "1", "--data", path.join(outputRoot, "worker"), ...coordinators);
 const browser = await launchBrowser();
 const page = await browser.newPage({ httpCredentials: { username: "", password: environment.CRASHPOINT_TOKEN } });
+// A page's periodic reload would interrupt `goto`, or replace the document during an assertion.
+await page.addInitScript(() => {
+  navigation.addEventListener("navigate", (event) => {
+    if (event.userInitiated || event.destination.url !== location.href) return;
+    event.preventDefault();
+    window.reloadRequested = true;
+  });
+});
 
 /** Starts `crashpoint check`, and returns it with the address that it prints. */
 async function submitCampaign(name, ...args) {
@@ -72,6 +80,7 @@ async function saveScreenshots(name) {
 test("fleet up prints the address of the list, which is empty", async () => {
   await waitForText(fleet.output.match(/campaigns are at (\S+)/)[1], "#fleet-size", /^1 worker/);
   assert.match(await page.innerText("main"), /no campaign/);
+  await waitUntil("the list requests its reload", () => page.evaluate(() => window.reloadRequested));
   assert.equal((await page.goto(`${urls[0]}/campaigns/%3Cimg%20id=injected%3E`)).status(), 404);
   assert.match(await page.innerText("header"), /<img id=injected>/);
 });
