@@ -21,7 +21,7 @@ def list_patched_methods(patch: Path, jar: Path) -> list[str]:
     with zipfile.ZipFile(jar) as archive:
         for section in patch.read_text().split("\n+++ b/raft/src/main/java/")[1:]:
             name = section.split("\n", 1)[0]
-            source = archive.read(name).decode()
+            source = archive.read(f"META-INF/sources/{name}").decode()
             lines = source.splitlines()
             for hunk in re.split(r"^@@.*\n", section.split("\ndiff --git")[0], flags=re.MULTILINE)[1:]:
                 rows = hunk.splitlines()
