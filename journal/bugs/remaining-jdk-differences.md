@@ -12,7 +12,7 @@ Each of these can give a correct library a violation. The test shows them, and e
   class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md).
 - A directory stream is no `SecureDirectoryStream`, and `Files.lines` ignores interrupts.
 - Closing the channel of a `FileOutputStream` does not call an overriding `close`.
-- A serializable reference to a redirected method cannot be deserialized, and a lambda does not initialize its interface.
+- A serializable reference to a redirected method cannot be deserialized.
 - A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
 - A thread's `stackSize` is ignored.
 - A loop of millions of iterations that advances only in a method that it calls takes minutes of virtual time.

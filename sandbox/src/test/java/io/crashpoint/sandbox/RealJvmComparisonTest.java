@@ -93,6 +93,7 @@ class RealJvmComparisonTest {
         "useStateBesideVoidHelper",
         "useStateBesideRegistry",
         "readViewOfRegistry",
+        "initializeInterfaceOfLambda",
         "readFieldOfSubclass"
       })
   void initializesClassesOfEachNodeLikeRealJvm(String methodName, @TempDir Path home)
@@ -172,7 +173,6 @@ class RealJvmComparisonTest {
         "serializeHashMap",
         "findEqualListOfEnums",
         "readLinesWhileInterrupted",
-        "initializeInterfaceOfLambda",
         "recurseOnLargeStack",
         "advanceLoopInCallee"
       })
