@@ -16,4 +16,5 @@ That explains one run. The other is unexplained.
 ## Fix
 
 None. `MappedFiles.unmapBuffer` could overwrite a freed buffer and leave it to the collector. That delays the release of all direct
-memory, and was not measured on a worker of 4 GiB. The bundled release of Ratis flushes first.
+memory, and was not measured on a worker of 4 GiB. It would also have to tell a slice from its parent, since `invokeCleaner`
+refuses a slice; no public method does that. The bundled release of Ratis flushes first.

@@ -19,5 +19,11 @@ not declare the capability either.
 None; the test is expected to fail. While [such runs have no bound](computation-escapes-work-budget.md), the capability would end
 campaigns with an error. `traffic.load_percent` turns the check on. Kafka declares the capability.
 
-With `traffic.load_percent: 100`, 442 random runs on MicroRaft took 303 CPU seconds, and none ended with an error. That is too few to
-exclude the exhausted heap, which took about 2,000 runs.
+With `traffic.load_percent: 100`, 442 random runs on MicroRaft ended without an error. But a campaign with the seed 90417 and 2 threads
+exhausted a heap of 3 GB, after it had reported 24 runs. A heap histogram had 2.3 GB of byte arrays, and 128,000 records of journals being replayed.
+
+`DeclaredStore.openJournal` held each journal twice. Removing the second copy was not enough: the same campaign exhausted the heap again.
+The leader takes a snapshot in each of at least 300 election timeouts, and its journal keeps them all. The next step is to compact that
+journal, without adding crash points that the real store lacks.
+
+Ratis [does not promise](../ratis-grpc.md) progress under load.
