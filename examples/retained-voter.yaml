@@ -1,9 +1,9 @@
 # The voters change from A,B,C to A,B,D while the retained voter B is cut off. B then installs a
 # snapshot. The sweep crashes B before every storage call of that install, with every class of
-# lost writes, and again before every storage call of the recovery that follows.
+# lost writes, and again before every storage call from its restart on.
 version: 1
 sweep: {nodes: B, phase: install, recovery: true}
-runs: 200000
+runs: 1000000
 
 cluster: {voters: 3, spares: 1}
 snapshot: {bytes: 12KB, chunk_bytes: 4KiB}

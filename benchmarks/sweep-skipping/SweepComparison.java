@@ -53,26 +53,6 @@ public final class SweepComparison {
     }
   }
 
-  /** Selects every call of the next incarnation, through the first call of its own install. */
-  private static final class SecondCrashSelector implements Predicate<CallAddress> {
-    private final CallAddress firstCrash;
-    private boolean installStarted;
-
-    SecondCrashSelector(CallAddress firstCrash) {
-      this.firstCrash = firstCrash;
-    }
-
-    @Override
-    public boolean test(CallAddress address) {
-      boolean selected =
-          !installStarted
-              && address.node() == firstCrash.node()
-              && address.incarnation() == firstCrash.incarnation() + 1;
-      installStarted |= selected && address.phase() == Phase.INSTALL;
-      return selected;
-    }
-  }
-
   private final PagePool pagePool = new PagePool(64 << 20);
   private final Build build;
   private final CampaignConfig config;
@@ -140,7 +120,9 @@ public final class SweepComparison {
   private void runReferenceSweep(Schedule crashFree) {
     for (Schedule first : runSchedule(crashFree, new FirstCrashSelector())) {
       CallAddress firstCrash = first.faults().get(0).address();
-      for (Schedule second : runSchedule(first, new SecondCrashSelector(firstCrash))) {
+      Predicate<CallAddress> selector =
+          call -> call.node() == NODE_B && call.incarnation() == firstCrash.incarnation() + 1;
+      for (Schedule second : runSchedule(first, selector)) {
         if (random.nextDouble(100) < secondCrashPercent) {
           runSchedule(second, call -> false);
         } else {

@@ -43,6 +43,7 @@ class DecidingCaseIT {
   @CsvSource({
     "snapshot-and-voters-saved-separately, wrong-recovered-voters, correct, incorrect",
     "log-dropped-before-snapshot-durable, durable-entry-lost, incorrect, correct",
+    "overlap-truncated-then-rewritten, durable-entry-lost, incorrect, correct",
     "old-log-kept-after-install-crash, incoherent-recovery, incorrect, correct",
     "install-ignores-snapshot-voters, wrong-voters, correct, incorrect"
   })

@@ -11,7 +11,7 @@ import java.util.TreeSet;
 /**
  * All runs of a sweep whose first crash is at one storage call.
  *
- * @param runCount one for each class of loss, and for each crash during the recovery that follows
+ * @param runCount one for each class of loss, and for each second crash that the cluster ran
  * @param histories "old", "new" or both
  * @param configurations the voter sets that were recovered
  */

@@ -66,7 +66,7 @@ class ExhaustiveStrategyTest {
   }
 
   @Test
-  void secondCrashesCoverTheNextRecoveryAndEndThere() {
+  void secondCrashesCoverTheNextIncarnationAndEndThere() {
     LoadedTarget target =
         addStartHook(
             directory -> {
@@ -83,7 +83,7 @@ class ExhaustiveStrategyTest {
     List<CallAddress> addresses = listAddresses(result);
     assertThat(addresses).allMatch(address -> address.node() == 1 && address.incarnation() == 2);
     assertThat(addresses.stream().filter(address -> address.phase() != Phase.RECOVERY).distinct())
-        .hasSizeLessThan(2);
+        .hasSizeGreaterThan(1);
     assertThat(result.crashPoints().recoveries() + result.crashPoints().reusedRecoveries())
         .as("crashes that recovery alone examined")
         .isGreaterThan(addresses.size() + 1);

@@ -25,6 +25,9 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.RunPosition;
+import io.crashpoint.simulator.node.IsolatedNode;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -101,6 +104,28 @@ class SecondCrashFilterTest {
     filter.addFirstCrash(points.get(0), createFirstCrash(), agrees ? recoveredState : null);
 
     assertThat(filter.addSecondCrash(points.get(0), KILL)).isEqualTo(!agrees);
+  }
+
+  @Test
+  void equalViolatingStatesAfterTheRecoveryGetOneRunForEachCall() throws IOException {
+    runScenario(point -> {});
+    SecondCrashFilter filter = new SecondCrashFilter(scenario);
+    filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
+    int lastIndex = points.size() - 1;
+
+    assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "first"), KILL)).isTrue();
+    assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "second"), KILL)).isFalse();
+    assertThat(filter.addSecondCrash(replaceDisk(lastIndex - 1, "third"), KILL)).isTrue();
+  }
+
+  /** Returns a point with the first point's disk, plus the empty file {@code fileName}. */
+  private CapturedCrashPoint replaceDisk(int pointIndex, String fileName) throws IOException {
+    SimulatedDisk disk =
+        new SimulatedDisk(points.get(0).disk().createImage(DiskModel.PROCESS, Loss.ALL), call -> null);
+    Files.createFile(disk.getFileSystem().getPath("/" + fileName));
+    CapturedCrashPoint point = points.get(pointIndex);
+    return point.withRecoveryPoint(
+        new IsolatedNode.RecoveryPoint(0, 0, disk.captureState(), point.time(), null));
   }
 
   private InjectedFault createFirstCrash() {

@@ -22,7 +22,13 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.TargetNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -101,6 +107,48 @@ class SweepCompletenessTest {
     assertThat(result.corpusCandidates())
         .map(candidate -> candidate.fault().address())
         .anyMatch(address -> address.phase() != Phase.RECOVERY && address.occurrence() > 1);
+  }
+
+  @Test
+  void secondCrashReachesAWriteThatOnlyARestartedNodeMakesLater() {
+    LoadedTarget target =
+        CORRECT.withTarget(
+            new ForwardingTarget(CORRECT.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                Path directory = environment.getDataDirectory();
+                if (Files.exists(directory.resolve("late"))) {
+                  TestTargets.createUnsafely(directory, "late");
+                } else if (Files.exists(directory.resolve("started"))) {
+                  scheduleLateWrite(environment);
+                } else {
+                  Files.createFile(directory.resolve("started"));
+                  TestTargets.syncPath(directory);
+                }
+                return super.startNode(environment);
+              }
+            });
+    RunExecutor executor =
+        createExecutor(
+            target,
+            "sweep: {nodes: B, phase: follower, recovery: true}\nsteps: [{elect: A}, {write: 3}, {wait: 10s}]");
+    Schedule crashed = Schedule.createFresh(0, 1).withFault(listFaults(executor).get(0), null);
+
+    RunResult result = executor.executeRun(new RunTask(1, crashed, 1), new SearchState());
+
+    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(result.corpusCandidates())
+        .map(candidate -> new RunTask(2, crashed.withFault(candidate.fault(), null), 1))
+        .map(task -> executor.executeRun(task, new SearchState()).violation())
+        .anyMatch(violation -> violation != null && violation.message().contains("late is incomplete"));
+  }
+
+  private static void scheduleLateWrite(NodeEnvironment environment) {
+    Runnable write = () -> {
+      try { TestTargets.createUnsafely(environment.getDataDirectory(), "late"); }
+      catch (IOException exception) { throw new UncheckedIOException(exception); }
+    };
+    environment.getProtocolExecutor().schedule(write, 5_000);
   }
 
   private static List<Fault> listFaults(RunExecutor executor) {
