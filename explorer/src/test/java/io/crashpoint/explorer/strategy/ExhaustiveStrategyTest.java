@@ -149,6 +149,9 @@ class ExhaustiveStrategyTest {
     return executor
         .executeRun(new RunTask(1, crashed, 1), new SearchState())
         .corpusCandidates()
+        .stream()
+        .filter(candidate -> candidate.fault().address().phase() == Phase.RECOVERY)
+        .toList()
         .size();
   }
 }

@@ -21,11 +21,11 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.RunPosition;
-import io.crashpoint.simulator.node.IsolatedNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -121,8 +121,9 @@ class SecondCrashFilterTest {
   /** Returns a point with the first point's disk, plus the empty file {@code fileName}. */
   private CapturedCrashPoint replaceDisk(int pointIndex, String fileName) throws IOException {
     SimulatedDisk disk =
-        new SimulatedDisk(points.get(0).disk().createImage(DiskModel.PROCESS, Loss.ALL), call -> null);
-    Files.createFile(disk.getFileSystem().getPath("/" + fileName));
+        new SimulatedDisk(
+            points.get(0).disk().createImage(DiskModel.PROCESS, Loss.ALL), call -> null);
+    Files.createFile(disk.getRoot().resolve(fileName));
     CapturedCrashPoint point = points.get(pointIndex);
     return point.withRecoveryPoint(
         new IsolatedNode.RecoveryPoint(0, 0, disk.captureState(), point.time(), null));

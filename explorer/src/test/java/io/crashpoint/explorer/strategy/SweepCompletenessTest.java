@@ -140,14 +140,19 @@ class SweepCompletenessTest {
     assertThat(result.corpusCandidates())
         .map(candidate -> new RunTask(2, crashed.withFault(candidate.fault(), null), 1))
         .map(task -> executor.executeRun(task, new SearchState()).violation())
-        .anyMatch(violation -> violation != null && violation.message().contains("late is incomplete"));
+        .anyMatch(
+            violation -> violation != null && violation.message().contains("late is incomplete"));
   }
 
   private static void scheduleLateWrite(NodeEnvironment environment) {
-    Runnable write = () -> {
-      try { TestTargets.createUnsafely(environment.getDataDirectory(), "late"); }
-      catch (IOException exception) { throw new UncheckedIOException(exception); }
-    };
+    Runnable write =
+        () -> {
+          try {
+            TestTargets.createUnsafely(environment.getDataDirectory(), "late");
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        };
     environment.getProtocolExecutor().schedule(write, 5_000);
   }
 
