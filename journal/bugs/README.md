@@ -32,7 +32,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Without `step`, a stale read passes if only a chain of messages orders it](stale-read-after-message-chain-passes.md) | open | `known-bugs/stale-read-after-message-chain-passes/repro` |
-| [A sweep omits second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | open | `known-bugs/sweep-omits-second-crashes-after-recovery/repro` |
+| [A sweep misses a bug that needs another timing of the restart](sweep-misses-other-restart-timings.md) | open | `known-bugs/sweep-misses-other-restart-timings/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
@@ -99,6 +99,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
 | [A deposed leader confirmed outdated voters](deposed-leader-confirms-stale-voters.md) | fixed | `RequestOutcomeTest.deposedLeaderDoesNotConfirmItsConfiguration` |
+| [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
 | [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |
 | [A disk stall in a fault cycle was reported as a leak](disk-stall-in-cycle-reported-as-leak.md) | fixed | `LivenessCheckIT.diskStallInACycleIsNoLeak` |
 | [Below claim level `log`, a second vote after a replaced disk passed](double-vote-after-lost-disk-passes-below-log.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteWithoutALogUnlessALaterEntryMayBeSaved` |
@@ -197,6 +198,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest.treatsCopyAsRestoredUntilConfirmed` |
 | [A failed run lost the other runs of its task](l6-failed-task-loses-violations.md) | fixed | `FleetTaskRunnerIT.aFailedRunCostsNoOtherRun`, `FleetTest.completesTaskWithoutStepThatEndsItsJvm`, `LedgerTest.retriesFailureOnOtherWorkerAndFinallyAlone` |
 | [A restored ledger went unnoticed after the workers restarted](l7-restored-ledger-unnoticed.md) | fixed | `FleetTest.noticesRestoredLedgerAfterWorkerRestart`, `WorkerFailureTest.noticesRestoredLedgerThatHasCountedPastLostRevision` |
+| [A lambda does not initialize its interface](lambda-skips-interface-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm`, with `initializeInterfaceOfLambda` |
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
@@ -240,6 +242,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [`Package.getImplementationVersion` was null](package-version-is-null.md) | fixed | `HostIndependenceTest.packageHasVersionOfItsJar` |
 | [A long campaign left the list page when it stopped](page-omits-just-stopped-campaign.md) | fixed | `LedgerTest.listsCampaignThatStoppedLastFirst` |
+| [A page's reload interrupted the browser test](page-reload-interrupts-browser-test.md) | fixed | `report/src/test/browser/fleet.test.js` |
 | [Some parallel operations ran the library on real threads](parallel-streams-run-on-real-threads.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [One partial line made `fleet audit` refuse a log for ever](partial-log-line-blocks-audit.md) | fixed | `AcknowledgementTest.readsRecordsAroundOneThatIsCutAnywhere` |
 | [`check` gave up although one worker had recovered](partial-recovery-ends-check.md) | fixed | `WorkerTimeoutTest.expiresOnlyOnceEachRetryingWorkerHasFailedAgain`, `WorkerFailureTest.reportsOldestFaultOfWorkersThatHoldTasks` |
@@ -344,6 +347,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
+| [A sweep omitted second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | fixed | `SweepCompletenessTest.secondCrashReachesAWriteThatOnlyARestartedNodeMakesLater`, `DecidingCaseIT.mutantIsCaughtWithTheRightAnswers` |
 | [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
 | [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
 | [Another bug's finding clears a probe's deferred lost entry](symptom-clears-deferred-lost-entry.md) | fixed | `SearchLimitsIT.violationOfAnotherCrashClearsNoDeferredViolation` |
@@ -353,6 +357,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
 | [An error at the start of `check` left the earlier `pass` in place](temporary-directory-error-keeps-old-pass.md) | fixed | `OutputReuseIT.aMissingTemporaryDirectoryArchivesTheReportAndKeepsTheInputs` |
 | [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
+| [Two power losses during recovery left a node unable to restart](torn-repair-prevents-restart.md) | fixed | `InterruptedRepairIT` |
 | [A trace that began at a snapshot was checked against no quorum or voter rule](trace-from-snapshot-skips-voter-rules.md) | fixed | `TraceStartTest` |
 | [A deleted trace file grows without a limit](trace-limit-ignored-after-file-removal.md) | fixed | `TraceFileTest.endsAtLimitAfterFileIsDeleted` |
 | [`replay --trace-output` deleted a foreign file](trace-output-deletes-foreign-file.md) | fixed | `ForeignTraceFileTest.keepsAFileWithoutALineFeed` |
