@@ -387,7 +387,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`fleet runs` exited with 0 after violations](w1-fleet-runs-exits-zero.md) | fixed | `FleetTaskRunnerIT.aRepeatedTaskHasTheVerdictOfItsRuns` |
 | [The jgroups-raft adapter removed the last voter](w19-jgroups-adapter-removes-last-voter.md) | fixed | `ThreadedTargetsIT.jgroupsAdapterKeepsLastVoterAfterInheritedRemoval` |
 | [`validate` reports lost data after a safe, unannounced restore](w24-validate-alarms-after-safe-restore.md) | fixed | `RestoreIT.tracePassesAfterUnannouncedVolumeSnapshot`, `TraceFileTest.revealsRollbackWithinIncarnation` |
-| [The watchdog once crashed JDK 25](watchdog-crashed-jdk-25.md) | fixed | `WatchedContinuationCheck`, on JDK 25 |
+| [The watchdog once crashed JDK 25](watchdog-crashed-jdk-25.md) | fixed | `.ci/watchdog` |
 | [Weak and identity maps differ from the JDK's](weak-and-identity-maps-differ.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [A -D option that only a worker had turned a violation into a pass](worker-only-property-hides-bug.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
 | [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |

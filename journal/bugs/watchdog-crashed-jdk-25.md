@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: [a campaign](../sofajraft-and-jgroups-targets.md)
-- Test: `WatchedContinuationCheck`, on JDK 25
+- Test: `.ci/watchdog`
 
 ## Symptom
 
@@ -10,9 +10,10 @@ The JVM crashed in `ThreadMXBean.getThreadInfo(id)`, for a thread that ran conti
 
 ## Cause
 
-Without a stack frame, that call reads a thread that is still running. Called in a loop for a thread that switches continuations, it
-crashed Temurin 25.0.3 in `ThreadSnapshot::initialize` within ten seconds.
+That call reads the thread without a safepoint, while it switches continuations. Two stress tests with compiled code made about 10 million
+calls each without a crash. With `-Xint`, and a recursion that overwrites the stack after each switch, Temurin 25.0.3 crashed in
+`ThreadSnapshot::initialize`.
 
 ## Fix
 
-`WatchedTask` asks for one stack frame, which takes a safepoint. The same loop then ran to its end.
+`WatchedTask` asks for one stack frame, which takes a safepoint. Without that, the test crashed the JVM in three of three runs.
