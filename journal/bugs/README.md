@@ -29,6 +29,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
 | [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | open | `known-bugs/shortened-log-with-damaged-index-is-accepted/repro` |
+| [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Without `step`, a stale read passes if only a chain of messages orders it](stale-read-after-message-chain-passes.md) | open | `known-bugs/stale-read-after-message-chain-passes/repro` |
@@ -407,4 +408,5 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node that leads its term again after a restart gets `two-leaders`](resumed-leader-reported-as-two-leaders.md) | not a bug | `RuleTest` |
 | [A library that compacts single entries may get `incoherent-recovery`](single-entry-compaction.md) | not a bug | `ModelSearchTest.findsACounterexampleWithoutOneGuard` |
 | [Crash points that the search skips can give new states](skipped-crash-points-differ.md) | not a bug | `RecoveredStateStrategyTest` |
+| [A member that returned to 0.3.0 is refused at its second upgrade](upgrade-after-downgrade-is-refused.md) | not a bug | `LastBatchRecoveryTest.stopsOnShortenedLogWithoutIntactSlot`, for the refusal and its repair |
 | [Ten worker crashes turn a task into an error](worker-restarts-fail-task.md) | not a bug | `WorkerFailureTest.failsTaskThatEndsEveryWorker`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |

@@ -16,7 +16,8 @@ Both voters of the old set had rolled back. A removed node is never confirmed ag
 ## Fix
 
 None exists while a group recovers from a restart with an empty disk. A and B have exactly the disks of a pair that never changed,
-and of which A lost its disk. Refusing that recovery for pairs would not end the kind: of three former voters, one that was down
+and of which A lost its disk. An attempt required two voters that are not lost in a pair. It prevented this election, but a pair
+then never recovered from one empty disk (`RollbackTest.restartOfAllRecoversWithOneLostDisk`). Nor would it end the kind: of three former voters, one that was down
 at its removal, an emptied one and an old copy are a larger quorum.
 
 `StartMode.RESTORED` on the copy prevents it, and so does stopping removed nodes.
