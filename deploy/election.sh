@@ -11,7 +11,8 @@ start_time_sql="extract(epoch FROM pg_postmaster_start_time())::text"
 state_sql="coalesce(substring(pg_read_file('crashpoint.state', 0, 100, true) FROM '^' || $start_time_sql || ' (\\w+)'), 'unconfirmed')"
 
 # A suspect directory may be a torn copy, or an intact one that holds the last copy of a commit. So it
-# is never confirmed, and wins an election only if its log is later than all others.
+# is never confirmed, and wins an election only if its log is later than all others. Even then it is not
+# promoted beside a trusted member: that one streams the log from the lock's holder, and then wins.
 is_trusted_sql="(pg_stat_file('crashpoint.suspect', true) IS NULL)"
 
 # True on a primary once a standby has the whole log of the previous timeline.
@@ -58,8 +59,8 @@ read_position() {
   printf '%s %08X%08X%08X%s\n' "$state" "$timeline" "0x${position%/*}" "0x${position#*/}" "$is_trusted"
 }
 
-# check_election CANDIDATE_INDEX: succeeds if the candidate has every acknowledged commit. Otherwise
-# prints the reason, and returns 1 if it has lost or 2 if the election is undecided.
+# check_election CANDIDATE_INDEX [--promotion]: succeeds if the candidate has every acknowledged commit.
+# Otherwise prints the reason, and returns 1 if it has lost or 2 if the election is undecided.
 check_election() {
   local index state position required_log_count=3 LC_ALL=C
   local -a positions=() confirmed_positions=() missing_names=()
@@ -92,4 +93,10 @@ check_election() {
       return 1
     fi
   done
+  # A position ends in 1 if its member is trusted.
+  if [[ ${2:-} == --promotion && ${positions[$1]} == *0 && "${positions[*]} " == *'1 '* ]]; then
+    echo "member$1 may be a file copy of a running server, and waits until another member has streamed its log;" \
+      "if no file changed during the copy, delete its file crashpoint.suspect"
+    return 2
+  fi
 }

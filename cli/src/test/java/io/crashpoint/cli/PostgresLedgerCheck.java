@@ -148,7 +148,13 @@ final class PostgresLedgerCheck {
     String laterHash = ledger.artifacts().saveArtifact(new byte[] {2});
     store.runShell(
         assignment
-            + "pg_restore --clean --if-exists --single-transaction --dbname $URL ledger.dump");
+            + """
+            set -e
+            psql -c 'CREATE TABLE later_migration (id INTEGER)' $URL
+            pg_restore --file ledger.sql ledger.dump
+            psql --single-transaction -v ON_ERROR_STOP=1 -c 'DROP OWNED BY CURRENT_USER' -f ledger.sql $URL
+            """);
+    assertThat(store.queryPrimary("SELECT to_regclass('later_migration') IS NULL")).isEqualTo("t");
     try (Ledger restored = Ledger.openUrl(store.readUrl())) {
       assertThat(restored.artifacts().findArtifact(hash)).isPresent();
       assertThat(restored.artifacts().findArtifact(laterHash)).isEmpty();

@@ -168,6 +168,62 @@ final class StoreRestoreCheck {
   }
 
   @Test
+  void promotesNoSuspectDirectoryBesideTrustedMembers() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = store.startStore();
+      store.killMembers(roles.synchronous(), roles.asynchronous());
+      store.queryPrimary("CHECKPOINT");
+      store.killMembers(roles.primary());
+      store.runShell("truncate -s 0 patroni-?.log; chmod -R u+r store-" + roles.primary());
+      store.startMembers(roles.synchronous(), roles.asynchronous());
+      StringBuilder patroniIds = new StringBuilder();
+      for (int index : List.of(roles.synchronous(), roles.asynchronous())) {
+        store.waitForLog(index, "waits for member" + roles.primary() + ",");
+        store.findPatroni(index).forEach(process -> patroniIds.append(' ').append(process.pid()));
+      }
+
+      // A paused Patroni does not make its standby follow the holder of the lock.
+      store.runShell("kill -STOP" + patroniIds);
+      store.startMembers(roles.primary());
+      store.waitForLog(roles.primary(), "pre_promote script");
+      store.runShell("kill -CONT" + patroniIds);
+
+      store.waitUntilReady();
+      assertThat(store.findRoles().primary()).isNotEqualTo(roles.primary());
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void rejectsOnlyCopyWhoseLogEndsEarly() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      store.startStore();
+      // The log that a standby needs then spans two timelines.
+      store.killMembers(0, 1, 2);
+      store.startMembers(0, 1, 2);
+      store.waitUntilReady();
+      Roles roles = store.findRoles();
+      for (int index : List.of(roles.synchronous(), roles.primary())) {
+        store.runShell("cp -a store-" + index + "/postgres/pg_wal early-log");
+        store.commitAndAudit();
+        store.stopMember(index);
+        store.runShell(
+            """
+            set -e
+            cp -a store-%2$d/postgres whole-%2$d
+            cp -a store-%2$d/postgres torn-%2$d
+            rm -r torn-%2$d/pg_wal
+            mv early-log torn-%2$d/pg_wal
+            %1$s whole-%2$d
+            %1$s torn-%2$d 2>refusal || (($? == 3))
+            """
+                .formatted(TestStore.locateScript("check-data-directory"), index));
+        assertThat(directory.resolve("refusal")).content().contains("ends before");
+      }
+    }
+  }
+
+  @Test
   void onlyMemberAcceptsNewAttributesButRefusesFileCopy() throws Exception {
     try (TestStore store = new TestStore(directory, 1)) {
       store.startMembers(0);
@@ -188,6 +244,29 @@ final class StoreRestoreCheck {
                 + " &>output; true");
         assertThat(directory.resolve("output")).content().contains("may be a file copy");
       }
+    }
+  }
+
+  @Test
+  void suspectsOnlyCopiesOfCrashedServerWithoutIdentity() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.killMembers(0);
+      store.runShell(
+          """
+          set -e
+          mv store-0/postgres original
+          rm original/crashpoint.identity
+          sleep 1.1
+          cp -a original old-times
+          cp -r original new-times
+          for name in original old-times new-times; do %s $name; done
+          """
+              .formatted(TestStore.locateScript("check-data-directory")));
+      assertThat(directory.resolve("original/crashpoint.suspect")).doesNotExist();
+      assertThat(directory.resolve("old-times/crashpoint.suspect")).exists();
+      assertThat(directory.resolve("new-times/crashpoint.suspect")).exists();
     }
   }
 

@@ -1,0 +1,18 @@
+# A file copy of a running 0.3.0 store was trusted
+
+- State: fixed
+- Found by: an independent model tester
+- Test: `StoreRestoreCheck.suspectsOnlyCopiesOfCrashedServerWithoutIdentity`
+
+## Symptom
+
+The restored store was ready, with none of 100 acknowledged rows.
+
+## Cause
+
+The check for copies ran only if `crashpoint.identity` existed, which 0.3.0 never wrote.
+
+## Fix
+
+Without that file, a directory is suspect if its server was not shut down and its file times show a copy.
+A copy of 0.3.0 that began before an orderly stop has no checksum, and cannot be told from a whole one.
