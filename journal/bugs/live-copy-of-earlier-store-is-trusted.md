@@ -15,4 +15,4 @@ The check for copies ran only if `crashpoint.identity` existed, which 0.3.0 neve
 ## Fix
 
 Without that file, a directory is suspect if its server was not shut down and its file times show a copy.
-A copy of 0.3.0 that began before an orderly stop has no checksum, and cannot be told from a whole one.
+A copy that spans an orderly stop [remains trusted](earlier-store-copy-across-shutdown-is-trusted.md).

@@ -302,12 +302,19 @@ final class StoreRestoreCheck {
           cp -a store-0/postgres torn
           rm -r torn/base
           mv early-base torn/base
+          cp -a torn earlier-release
+          rm earlier-release/crashpoint.{identity,checksum}
+          %1$s earlier-release
           %1$s whole
           %1$s torn
           """
               .formatted(TestStore.locateScript("check-data-directory")));
       assertThat(directory.resolve("whole/crashpoint.suspect")).doesNotExist();
       assertThat(directory.resolve("torn/crashpoint.suspect")).exists();
+      ExpectedFailure.expectFailure(
+          "earlier-store-copy-across-shutdown-is-trusted",
+          "crashpoint.suspect",
+          () -> assertThat(directory.resolve("earlier-release/crashpoint.suspect")).exists());
     }
   }
 
