@@ -32,7 +32,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [Without `step`, a stale read passes if only a chain of messages orders it](stale-read-after-message-chain-passes.md) | open | `known-bugs/stale-read-after-message-chain-passes/repro` |
 | [A sweep misses a bug that needs another timing of the restart](sweep-misses-other-restart-timings.md) | open | `known-bugs/sweep-misses-other-restart-timings/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
@@ -214,6 +213,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
+| [A recovery could lose an entry whose acknowledgement lay in a lost tail](lost-tail-hides-promise-from-later-recovery.md) | fixed | `CausalPromiseTest` |
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
 | [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
@@ -336,6 +336,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An old jar in a bundle replaced the new build](stale-jar-in-bundle-hides-new-build.md) | fixed | `TargetBundleTest.rejectsStaleJarInBundle` |
 | [A stale `previous/lines.txt` changed a resumed campaign](stale-line-hashes-discard-resume-log.md) | fixed | `OutputDirectoryTest.previousHoldsOnlyTheFilesOfOneCampaign` |
 | [Without `step`, a read that missed another node's reply passed](stale-read-across-nodes-passes.md) | fixed | `CausalReadTest` |
+| [Without `step`, a stale read passed if only a chain of messages ordered it](stale-read-after-message-chain-passes.md) | fixed | `CausalReadTest.rejectsAStaleReadOnlyIfAChainOfMessagesOrdersIt` |
 | [A restarted worker looked ready without a coordinator](stale-ready-file.md) | fixed | `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm` |
 | [A stall was dropped if its node stopped inside its start](stall-of-down-node-dropped.md) | fixed | `ClusterRunTest.stallOfANodeThatRefusesEachStartIsReported` |
 | [A few paused uploads block every large write](stalled-uploads-block-large-writes.md) | fixed | `HttpConnectionTest.pausedUploadsReserveOnlyTheirOwnSize` |

@@ -1,19 +1,22 @@
-# Without `step`, a stale read passes if only a chain of messages orders it
+# Without `step`, a stale read passed if only a chain of messages ordered it
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `known-bugs/stale-read-after-message-chain-passes/repro`
+- Test: `CausalReadTest.rejectsAStaleReadOnlyIfAChainOfMessagesOrdersIt`
 
 ## Symptom
 
-A acknowledges a write and sends a message to B, which then sends one to C. C accepts a read, and answers it without the write.
-The trace passes.
+A acknowledged a write and sent a message to B, which then sent one to C. C accepted a read, and answered it without the write.
+The trace passed.
 
 ## Cause
 
-A read is compared only with the replies of its own node and of the senders of its messages.
+A read was compared only with the replies of its own node and of the senders of its messages.
 
 ## Fix
 
-None was tried. The validator reads one node at a time, so each further link needs another pass. An exact answer needs a merge of
-all nodes by their messages.
+One more read of the trace builds the graph of its messages. The replies are propagated through it, the highest index first, so each
+message is followed once. The first guess, that each link needs a pass of its own, was wrong. The graph takes memory for every
+send and receipt.
+
+An id that is sent twice to one node now orders nothing. Before, its second send could make a correct read look stale.

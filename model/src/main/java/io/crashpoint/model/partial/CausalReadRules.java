@@ -1,58 +1,72 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.AnsweredRead;
+import io.crashpoint.model.partial.MessageGraph.Vertex;
 import io.crashpoint.model.rules.ClientRules;
-import io.crashpoint.model.state.Model;
-import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 
 /**
- * Finds a stale read across nodes that have no common order. If a node replied to a client and then
- * sent a message, that reply precedes every read which the receiver accepts after the message.
+ * Finds a stale read across nodes that have no common order. A reply precedes every read whose call
+ * a chain of messages reaches from it.
  */
 final class CausalReadRules {
-  private CausalReadRules() {}
+  private record Call(int node, int incarnation, long callId) {}
 
-  /** The first pass collects the reads, so the second checks every sender against all of them. */
-  static void checkEvent(Model model, NodeState node, Event event) {
-    if (event instanceof Event.MessageSent sent) {
-      checkSent(model, node, sent);
-    } else if (event instanceof Event.MessageReceived received) {
-      node.gap.lastReceivedIds.put(received.sender(), received.messageId());
-    } else if (event instanceof Event.ClientCalled call && call.commandHash() == 0) {
-      node.gap.receivedIdsByCallId.put(
-          call.callId(), List.copyOf(node.gap.lastReceivedIds.values()));
+  private final MessageGraph.Builder builder;
+  private final long[] revealedIndexes = new long[NodeSet.MAX_NODE_COUNT];
+  private final Map<Call, Vertex<Call>> pendingCalls = new HashMap<>();
+
+  /** The replies that raised a node's revealed index, each with that index. */
+  private final List<Vertex<Long>> replies = new ArrayList<>();
+
+  /** Each answered read, at its call. */
+  private final List<Vertex<AnsweredRead>> reads = new ArrayList<>();
+
+  CausalReadRules(MessageGraph.Builder builder) {
+    this.builder = builder;
+  }
+
+  void recordEvent(int node, int incarnation, long sequence, Event event) {
+    if (event instanceof Event.ClientCalled called && called.commandHash() == 0) {
+      var call = new Call(node, incarnation, called.callId());
+      pendingCalls.put(call, builder.createVertex(node, call));
     } else if (event instanceof Event.ClientFailed failed) {
-      node.gap.receivedIdsByCallId.remove(failed.callId());
+      pendingCalls.remove(new Call(node, incarnation, failed.callId()));
+    } else if (event instanceof Event.WriteAcknowledged write) {
+      recordReply(node, write.index());
     } else if (event instanceof Event.ReadAnswered answered) {
-      recordRead(model, node, answered);
+      recordReply(node, answered.state().lastCommandIndex());
+      Vertex<Call> call = pendingCalls.remove(new Call(node, incarnation, answered.callId()));
+      if (call != null) {
+        var read = new AnsweredRead(node, incarnation, sequence, answered.state());
+        reads.add(new Vertex<>(node, call.sendCount(), call.receiptCount(), read));
+      }
     }
   }
 
-  private static void recordRead(Model model, NodeState node, Event.ReadAnswered answered) {
-    List<Long> messageIds = node.gap.receivedIdsByCallId.remove(answered.callId());
-    if (messageIds == null) {
-      return;
-    }
-    var read = new AnsweredRead(node.id, node.incarnation, node.sequence, answered.state());
-    for (Long messageId : messageIds) {
-      model.history.readsByMessageId.merge(
-          messageId,
-          read,
-          (first, second) ->
-              first.state().lastCommandIndex() <= second.state().lastCommandIndex()
-                  ? first
-                  : second);
+  private void recordReply(int node, long index) {
+    if (index > revealedIndexes[node]) {
+      revealedIndexes[node] = index;
+      replies.add(builder.createVertex(node, index));
     }
   }
 
-  private static void checkSent(Model model, NodeState node, Event.MessageSent sent) {
-    AnsweredRead read = model.history.readsByMessageId.get(sent.messageId());
-    if (read != null
-        && read.node() == sent.receiver()
-        && read.state().lastCommandIndex() < node.apply.revealedIndex) {
-      ClientRules.rejectStaleRead(model, read, node.apply.revealedIndex);
-    }
+  void checkReads(MessageGraph graph, Consumer<Violation> violations) {
+    graph.visitReachable(
+        replies,
+        Long::longValue,
+        reads,
+        (revealedIndex, read) -> {
+          if (read.state().lastCommandIndex() < revealedIndex) {
+            violations.accept(ClientRules.createStaleRead(read, revealedIndex));
+          }
+        });
   }
 }

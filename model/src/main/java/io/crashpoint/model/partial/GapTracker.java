@@ -86,7 +86,6 @@ public final class GapTracker {
       node.gap.owedBeforeGap = null;
     }
     node.gap.captures.clearCaptures();
-    node.gap.receivedIdsByCallId.clear();
     node.gap.claimedCommitIndex = 0;
     node.gap.horizon = null;
     node.gap.expiredHorizon = model.history.root;
@@ -133,7 +132,6 @@ public final class GapTracker {
   public static void recordEvent(Model model, NodeState node, Event event) {
     if (!model.ordered) {
       HiddenQuorumRules.recordLeadership(node);
-      CausalReadRules.checkEvent(model, node, event);
     }
     if (event instanceof Event.MessageSent sent) {
       recordSent(model, node, sent);
@@ -150,7 +148,7 @@ public final class GapTracker {
   }
 
   private static void recordReceived(Model model, NodeState node, Event.MessageReceived received) {
-    LostTailRules.recordReceived(model, node, received);
+    LostTailRules.recordReceived(node);
     GapExpiryRules.recordReceived(model, node, received);
     Message message = received.message();
     node.gap.termlessMessageReceived |= message.kind() == Message.Kind.OTHER && message.term() == 0;
@@ -178,7 +176,7 @@ public final class GapTracker {
     }
     HiddenTruncationRules.recordSent(model, node, sent);
     GapExpiryRules.recordSent(model, node, sent);
-    LostTailRules.checkSent(model, node, sent);
+    LostTailRules.recordSent(model, node, sent);
   }
 
   private static void recordRecovered(Model model, NodeState node, RecoveredState state) {

@@ -1,6 +1,7 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.AnsweredRead;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
@@ -133,33 +134,33 @@ public final class ClientRules {
     Long bound = node.apply.readBounds.remove(read.callId());
     var answered = new AnsweredRead(node.id, node.incarnation, node.sequence, state);
     if (!saved) {
-      rejectRead(model, answered, "state-not-saved", "a saved state");
+      model.rejectEvent(createReadViolation(answered, "state-not-saved", "a saved state"));
     } else if (bound != null && state.lastCommandIndex() < bound) {
-      rejectStaleRead(model, answered, bound);
+      model.rejectEvent(createStaleRead(answered, bound));
     }
     revealIndex(model, node, state.lastCommandIndex());
   }
 
-  /** Rejects {@code read}, which was called after a reply had revealed {@code revealedIndex}. */
-  public static void rejectStaleRead(Model model, AnsweredRead read, long revealedIndex) {
-    rejectRead(
-        model,
+  /**
+   * Returns the violation of {@code read}, called after a reply had revealed {@code revealedIndex}.
+   */
+  public static Violation createStaleRead(AnsweredRead read, long revealedIndex) {
+    return createReadViolation(
         read,
         COMPLETED_OPERATION_MISSING,
         "a state that includes the command at index " + revealedIndex);
   }
 
-  private static void rejectRead(Model model, AnsweredRead read, String cause, String expected) {
+  private static Violation createReadViolation(AnsweredRead read, String cause, String expected) {
     String actual = StateMachineRules.formatState(read.state());
-    model.rejectEvent(
-        new Defect(
-                Rule.STALE_READ, cause, "answered a read from " + actual + "; expected " + expected)
-            .createViolation(
-                read.node(),
-                read.incarnation(),
-                read.sequence(),
-                Comparison.createIncorrect(expected, actual),
-                Comparison.UNKNOWN));
+    return new Defect(
+            Rule.STALE_READ, cause, "answered a read from " + actual + "; expected " + expected)
+        .createViolation(
+            read.node(),
+            read.incarnation(),
+            read.sequence(),
+            Comparison.createIncorrect(expected, actual),
+            Comparison.UNKNOWN);
   }
 
   private static void revealIndex(Model model, NodeState node, long index) {

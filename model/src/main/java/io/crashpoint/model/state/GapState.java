@@ -2,11 +2,7 @@ package io.crashpoint.model.state;
 
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the gaps in a node's trace may hide, and the facts that are kept only to bound them. */
@@ -63,20 +59,8 @@ public final class GapState {
   /** Set while the incarnation is known not to have acknowledged or voted. */
   public @Nullable Restart restart;
 
-  /** For each peer, the last acknowledgement that this node received as its leader. */
-  public final @Nullable Message[] receivedAcknowledgements = new Message[NodeSet.MAX_NODE_COUNT];
-
-  /** For each peer, the highest vote that a message received from it promises. */
-  public final @Nullable Vote[] receivedVotes = new Vote[NodeSet.MAX_NODE_COUNT];
-
   /** Whether the node received a message of kind {@code other} that names no term. */
   public boolean termlessMessageReceived;
-
-  /** By sender, the id of the last message that the node received. */
-  public final Map<Integer, Long> lastReceivedIds = new HashMap<>();
-
-  /** For each pending read, the values of {@link #lastReceivedIds} at its call. */
-  public final Map<Long, List<Long>> receivedIdsByCallId = new HashMap<>();
 
   /** The gaps of all incarnations may hide a leader, or its messages, in terms up to this one. */
   public long hiddenLeaderTerm;

@@ -1,6 +1,5 @@
 package io.crashpoint.model.state;
 
-import io.crashpoint.model.claim.AnsweredRead;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.StateDigest;
@@ -41,17 +40,11 @@ public final class History {
   /** The nodes that some configuration, saved or not, has in a voter set of two. */
   public long pairedNodes;
 
-  /** The restarts that a message reached before the node promised anything, by message id. */
-  public final Map<Long, Restart> restartsByMessageId = new HashMap<>();
-
   /** For some acknowledgements, the last entry of the leader when it received them. */
   public final Map<Long, Entry> leaderTipsByMessageId = new HashMap<>();
 
   /** A leader that the trace does not show can have affected it only in terms up to this one. */
   public long hiddenLeaderTerm = Long.MAX_VALUE;
-
-  /** By message id, the read with the oldest state that was called after the message arrived. */
-  public final Map<Long, AnsweredRead> readsByMessageId = new HashMap<>();
 
   /** The entries that single missing events appended, by node, incarnation and sequence. */
   public final Map<List<Long>, Entry> hiddenAppendsByPosition = new HashMap<>();

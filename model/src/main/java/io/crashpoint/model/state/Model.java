@@ -45,6 +45,9 @@ public final class Model {
   /** The recovered votes whose requests no event of the voter has shown. */
   public final List<UnverifiedVote> unverifiedVotes = new ArrayList<>();
 
+  /** In an incomplete trace: the restarts that recovered from the node's first disk. */
+  public final List<Restart> restarts = new ArrayList<>();
+
   /** For each node, the messages from it that peers recorded. */
   public final long[] receiptCountsBySender = new long[NodeSet.MAX_NODE_COUNT];
 

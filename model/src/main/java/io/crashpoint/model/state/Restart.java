@@ -9,4 +9,7 @@ public final class Restart {
   public record Recovery(RecoveryObligation obligation, RecoveredState state, Entry tip) {}
 
   public @Nullable Recovery recovery;
+
+  /** The sequence number of the recovery, or of the last receipt before any promise or gap. */
+  public long lastSequence;
 }

@@ -6,11 +6,13 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.UnverifiedCommit;
 import io.crashpoint.model.claim.UnverifiedVote;
+import io.crashpoint.model.partial.CausalOrderCheck;
 import io.crashpoint.model.partial.CommitOriginCheck;
 import io.crashpoint.model.partial.SendRestorer;
 import io.crashpoint.model.partial.VoteOriginCheck;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
@@ -23,7 +25,7 @@ import java.util.List;
  * own sequence and facts that hold whenever they were observed, such as an entry's content, so the
  * nodes need no merge. The first pass collects those facts; the second checks each event against
  * all of them, and is repeated if it finds more saved entries. Between the two, one more read may
- * restore missing sends.
+ * restore missing sends. A last read orders replies and promises by chains of messages.
  */
 public final class UnorderedValidator {
   /** A trace that can be read more than once. */
@@ -57,14 +59,20 @@ public final class UnorderedValidator {
       restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
     }
     TraceValidator lastPass;
-    ValidationResult result;
+    Model model;
     long savedUpdateCount;
     do {
       history.propagateFacts();
       savedUpdateCount = history.savedUpdateCount;
-      lastPass = checkEvents(createModel(manifest, history), restored);
-      result = lastPass.finishTrace(firstPass);
-    } while (result.violations().isEmpty() && history.savedUpdateCount != savedUpdateCount);
+      model = createModel(manifest, history);
+      lastPass = checkEvents(model, restored);
+    } while (lastPass.getFirstViolation() == null && history.savedUpdateCount != savedUpdateCount);
+    if (manifest.profile().claimLevel() == ClaimLevel.LOG) {
+      var causalCheck = new CausalOrderCheck(model);
+      restored.readEvents(causalCheck);
+      causalCheck.findViolations().forEach(lastPass::addViolation);
+    }
+    ValidationResult result = lastPass.finishTrace(firstPass);
     if (result.verdict() != Verdict.PASS || !FileEndCheck.limitLeaders(lastPass, restored)) {
       return result;
     }
