@@ -21,3 +21,13 @@ In 329 of 352 sweeps, the deciding case found every rule that the reference foun
 
 The script prints one seed for each rule. In those of the missed rules, the second crash is at a call
 [after the recovery](bugs/sweep-omits-second-crashes-after-recovery.md). None shows a wrong skip within a recovery, which a sample cannot exclude.
+
+## After the fix
+
+The deciding case and the reference now both crash at every call of the next incarnation. The reference has about 270,000 runs, again sampled at 1%.
+
+A first version ran eight seeds on `overlap-truncated-then-rewritten` and `serves-before-recovery-finishes`. One of those 16 sweeps
+[missed a rule](bugs/sweep-misses-other-restart-timings.md).
+
+The final version ran 44 sweeps on 42 libraries, mostly with the seed 1, and 0 missed a rule. The other libraries and seeds were not
+compared: some sweeps outlasted a limit of 400 seconds on shared cores, and the rest were not started.
