@@ -25,7 +25,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the first row only |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
-| [A node that loses its storage and its trace repeats incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | open | `known-bugs/replaced-trace-disk-repeats-incarnation/repro` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
@@ -279,6 +278,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
+| [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
 | [A finding passed on its own build in every command but a plain `replay`](replay-file-with-config-passes.md) | fixed | `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`, `CrashpointTest` |
 | [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
 | [A system property reached the search, but not the child JVM](replay-jvm-lacks-system-properties.md) | fixed | `CheckedInputsIT.aSystemPropertyReachesTheChildJvmAndThePrintedCommands`, `BaselineChainIT.aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun` |

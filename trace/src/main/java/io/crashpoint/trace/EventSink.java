@@ -4,6 +4,11 @@ package io.crashpoint.trace;
 @FunctionalInterface
 public interface EventSink {
   /**
+   * A recorder that has lost its count of starts continues from a clock, at or above this number.
+   */
+  int MIN_CLOCK_INCARNATION = 100_000_000;
+
+  /**
    * Accepts one event.
    *
    * @param incarnation counts the node's starts, from 1

@@ -41,7 +41,7 @@ public final class TraceCoverage {
             counters.eventCount,
             counters.missingEventCount,
             counters.lostTailCount,
-            Math.max(0, node.incarnation - 1),
+            Math.max(0, counters.startCount - 1),
             counters.recoveryCount));
     String name = NodeSet.formatNode(node.id);
     if (counters.eventCount == 0 && (receiptCount > 0 || !recorded.complete)) {

@@ -9,6 +9,8 @@ public final class NodeCounters {
 
   public long missingEventCount;
 
+  public int startCount;
+
   public int lostTailCount;
 
   public int recoveryCount;

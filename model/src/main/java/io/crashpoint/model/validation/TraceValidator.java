@@ -133,6 +133,17 @@ public final class TraceValidator implements EventSink {
     }
     if (incarnation != node.incarnation) {
       int skippedCount = incarnation - node.incarnation - 1;
+      Event.DiskOrigin origin =
+          event instanceof Event.Started started ? started.diskOrigin() : Event.DiskOrigin.UNKNOWN;
+      boolean fromClock = incarnation >= MIN_CLOCK_INCARNATION;
+      if (fromClock) {
+        // The skipped numbers may hide starts, but do not count them.
+        skippedCount = Math.min(skippedCount, 1);
+      }
+      if (skippedCount > 0 && !(fromClock && origin == Event.DiskOrigin.REPLACED)) {
+        origin = Event.DiskOrigin.UNKNOWN;
+      }
+      node.counters.startCount += skippedCount + 1;
       int lostTailCount = skippedCount + (node.phase == NodeState.Phase.DOWN ? 0 : 1);
       if (lostTailCount > 0) {
         node.counters.lostTailCount += lostTailCount;
@@ -140,12 +151,7 @@ public final class TraceValidator implements EventSink {
       }
       node.incarnation = incarnation;
       node.sequence = -1;
-      GapTracker.startIncarnation(
-          model,
-          node,
-          skippedCount == 0 && event instanceof Event.Started started
-              ? started.diskOrigin()
-              : Event.DiskOrigin.UNKNOWN);
+      GapTracker.startIncarnation(model, node, origin);
     }
     if (sequence != node.sequence + 1) {
       GapTracker.countMissingEvents(node, sequence - node.sequence - 1);

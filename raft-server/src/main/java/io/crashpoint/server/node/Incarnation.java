@@ -1,15 +1,24 @@
 package io.crashpoint.server.node;
 
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.EventSink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 
 /**
  * Numbers a node's starts. The number is saved with the node's data and with its trace, so it
- * survives the loss of either, and a difference between the two reveals a replaced disk.
+ * survives the loss of either, and a difference between the two reveals a replaced disk. If both
+ * may be lost or old, the count continues from the clock.
  */
 record Incarnation(int number, Event.DiskOrigin diskOrigin) {
+  private static final Instant CLOCK_EPOCH = Instant.parse("2020-01-01T00:00:00Z");
+
+  /** Leaves room for further starts in the nine digits of a {@link TracePosition}. */
+  private static final int MAX_CLOCK_INCARNATION = 990_000_000;
+
   static Path getPositionFile(Path nodeDirectory) {
     return nodeDirectory.resolve("incarnation");
   }
@@ -19,9 +28,11 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
    *
    * @param traced the position that is saved with the trace
    * @param assumedOrigin the origin, unless the positions show another
+   * @param now the wall-clock time
    */
   static Incarnation countStart(
-      Path nodeDirectory, TracePosition traced, Event.DiskOrigin assumedOrigin) throws IOException {
+      Path nodeDirectory, TracePosition traced, Event.DiskOrigin assumedOrigin, Instant now)
+      throws IOException {
     TracePosition stored = TracePosition.readFile(getPositionFile(nodeDirectory));
     boolean formatted = Files.exists(nodeDirectory.resolve("hard-state"));
     Event.DiskOrigin origin = assumedOrigin;
@@ -35,8 +46,18 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
     }
     // In a trace, incarnation 1 starts from a freshly formatted directory.
     int minimum = origin == Event.DiskOrigin.RETAINED ? 1 : 2;
+    if ((!formatted || assumedOrigin != Event.DiskOrigin.RETAINED) && !stored.isBefore(traced)) {
+      minimum = computeClockIncarnation(now);
+    }
     int number = Math.max(minimum, Math.max(stored.incarnation(), traced.incarnation()) + 1);
     new TracePosition(number, 0).writeFile(getPositionFile(nodeDirectory));
     return new Incarnation(number, origin);
+  }
+
+  /** Exceeds the earlier numbers of a node that has averaged less than one start a second. */
+  private static int computeClockIncarnation(Instant now) {
+    long seconds = Duration.between(CLOCK_EPOCH, now).toSeconds();
+    return (int)
+        Math.max(EventSink.MIN_CLOCK_INCARNATION, Math.min(MAX_CLOCK_INCARNATION, seconds));
   }
 }

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -67,7 +68,8 @@ public final class TraceRecorder {
         Incarnation.countStart(
             nodeDirectory,
             file == null ? TracePosition.NONE : file.getInitialPosition(),
-            assumedOrigin);
+            assumedOrigin,
+            Instant.now());
     if (file == null) {
       TraceRecorder recorder = new TraceRecorder(List::size);
       recorder.recording = false;

@@ -12,6 +12,7 @@ import io.crashpoint.trace.codec.TraceEncoding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -64,10 +65,41 @@ class TraceFileTest {
     assertThat(findOrigin()).isEqualTo(Event.DiskOrigin.ROLLED_BACK);
   }
 
+  @Test
+  void ordersTheFilesOfSuccessiveLostDisks() throws IOException {
+    Instant firstStart = Instant.parse("2027-01-01T00:00:00Z");
+    for (int diskIndex = 0; diskIndex < 3; diskIndex++) {
+      TraceFile file = openFile(1000);
+      Incarnation incarnation =
+          Incarnation.countStart(
+              nodeDirectory,
+              file.getInitialPosition(),
+              Event.DiskOrigin.RETAINED,
+              firstStart.plusSeconds(60L * diskIndex));
+      file.saveEvents(
+          nodeDirectory,
+          incarnation.number(),
+          List.of(new NumberedEvent(0, new Event.Committed(diskIndex))));
+      Files.move(
+          traceDirectory.resolve("A.ndjson"),
+          traceDirectory.resolve("A.ndjson." + (3 - diskIndex)));
+      Files.delete(traceDirectory.resolve("A.incarnation"));
+      Files.delete(Incarnation.getPositionFile(nodeDirectory));
+    }
+    List<Event> events = new ArrayList<>();
+    new TraceDirectoryReader(traceDirectory)
+        .readByNode((node, incarnation, sequence, event) -> events.add(event));
+    assertThat(events)
+        .containsExactly(new Event.Committed(0), new Event.Committed(1), new Event.Committed(2));
+  }
+
   private Event.DiskOrigin findOrigin() throws IOException {
     Files.writeString(nodeDirectory.resolve("hard-state"), "");
     return Incarnation.countStart(
-            nodeDirectory, openFile(1000).getInitialPosition(), Event.DiskOrigin.RETAINED)
+            nodeDirectory,
+            openFile(1000).getInitialPosition(),
+            Event.DiskOrigin.RETAINED,
+            Instant.EPOCH)
         .diskOrigin();
   }
 

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TraceRecorderTest {
   private static final Event EVENT = new Event.SteppedDown();
+  private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
 
   @TempDir Path directory;
 
@@ -81,11 +83,14 @@ class TraceRecorderTest {
   @CsvSource({
     "true, 0, 0, false, 1, RETAINED",
     "true, 4, 4, false, 5, RETAINED",
-    "true, 4, 4, true, 5, REPLACED",
+    "true, 3, 4, true, 5, REPLACED",
+    "true, 4, 4, true, 220924800, REPLACED",
+    "true, 4, 0, true, 220924800, REPLACED",
+    "true, 300000000, 0, true, 300000001, REPLACED",
     "true, 3, 4, false, 5, ROLLED_BACK",
     "true, 4, 0, false, 5, UNKNOWN",
     "false, 0, 4, false, 5, REPLACED",
-    "false, 0, 0, false, 2, REPLACED",
+    "false, 0, 0, false, 220924800, REPLACED",
   })
   void numbersIncarnationAndInfersDiskOrigin(
       boolean formatted,
@@ -103,7 +108,8 @@ class TraceRecorderTest {
             Incarnation.countStart(
                 directory,
                 new TracePosition(tracedNumber, 0),
-                restored ? Event.DiskOrigin.REPLACED : Event.DiskOrigin.RETAINED))
+                restored ? Event.DiskOrigin.REPLACED : Event.DiskOrigin.RETAINED,
+                NOW))
         .isEqualTo(new Incarnation(expectedNumber, expectedOrigin));
   }
 
@@ -115,7 +121,17 @@ class TraceRecorderTest {
     RaftNode.formatStorage(0, directory, NodeSet.of(0));
     Files.writeString(Incarnation.getPositionFile(directory), "1 " + storedNumber + "\n");
     assertThat(
-            Incarnation.countStart(directory, new TracePosition(4, 0), Event.DiskOrigin.RETAINED))
+            Incarnation.countStart(
+                directory, new TracePosition(4, 0), Event.DiskOrigin.RETAINED, NOW))
         .isEqualTo(new Incarnation(5, expectedOrigin));
+  }
+
+  @Test
+  void continuesFromTheClockOnACopyOfStorageAndTrace() throws IOException {
+    RaftNode.formatStorage(0, directory, NodeSet.of(0));
+    var position = new TracePosition(4, 0);
+    position.writeFile(Incarnation.getPositionFile(directory));
+    assertThat(Incarnation.countStart(directory, position, Event.DiskOrigin.UNKNOWN, NOW))
+        .isEqualTo(new Incarnation(220924800, Event.DiskOrigin.UNKNOWN));
   }
 }
