@@ -21,14 +21,23 @@ public record FindingClues(
     if (sharesSuspect(other, 1)) {
       return true;
     }
-    boolean sameSite = getSite().equals(other.getSite());
-    if (cause.isMissingSync() && other.cause.isMissingSync() && !sameSite) {
+    if (cause.isMissingSync()
+        && other.cause.isMissingSync()
+        && !getSite().equals(other.getSite())) {
       return false; // Each needs a repair of its own.
     }
     // Trials have located a missing sync, so its lower-ranked suspects are no evidence.
-    boolean compareSuspects = sameSite || !(cause.isMissingSync() || other.cause.isMissingSync());
+    boolean compareSuspects =
+        namesSiteOf(other)
+            || other.namesSiteOf(this)
+            || !(cause.isMissingSync() || other.cause.isMissingSync());
     return rule == other.rule
         && (sharesSymptom(other) || (compareSuspects && sharesSuspect(other, SUSPECT_COUNT)));
+  }
+
+  /** The signature of a crash window may continue after the method of its storage call. */
+  private boolean namesSiteOf(FindingClues other) {
+    return (cause.signature() + ":").contains(" in " + other.getSite() + ":");
   }
 
   /** Returns the end of the signature, from its method on. */
