@@ -75,10 +75,10 @@ final class TraceFileReader implements Closeable {
     }
     if (record == null) {
       cutLines.finishFile();
-    } else {
-      cutLines.addRecord(record);
+      return null;
     }
-    return record;
+    cutLines.addRecord(record);
+    return DamageStopMigration.migrateRecord(record);
   }
 
   /** Returns the file and line of the last record. */
