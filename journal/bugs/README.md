@@ -190,6 +190,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [JUnit ran another adapter than the annotated one](junit-ignores-annotated-adapter.md) | fixed | `TargetBundleTest.prefersTheDeclarationsOfTheAdapterToThoseOfTheLibrary` |
 | [JUnit could not confirm a finding with a directory of modules](junit-module-path-directory.md) | fixed | `ClassPathsTest.expandsADirectoryOfModules` |
 | [Under JUnit, a threaded library hung in a run without faults](junit-reports-false-hang-on-ratis.md) | fixed | `CheckedInputsIT.theCheckersOwnJarsAmongTheDependenciesChangeNoRun` |
+| [The manual's JUnit test was inconclusive on its own adapter](junit-snippet-is-inconclusive.md) | fixed | none reads the manual; `ReplicaCrashTest.survivesCrashes` makes the call that it now shows |
 | [A JVM that could not start exited as a violation](jvm-start-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [A worker with `-verbose:gc` hung](jvm-stdout-hangs-worker.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput` |
 | [A kill split the baseline between two directories](kill-splits-baseline.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
@@ -261,6 +262,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Tests with real processes collide on ports](port-probe-fails-concurrent-bind.md) | fixed | `FreePortsTest.neverProbesPortThatAnotherLauncherReserved` |
 | [A preempted pool worker was reported as a deadlock](preempted-pool-worker-called-deadlock.md) | fixed | `SchedulingTest.workerPreemptedInItsQueueIsNoDeadlock` |
 | [The commands of `previous/report.html` failed](previous-report-does-not-replay.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
+| [`replay --print-scenario` exited with 0 after a write error](print-scenario-ignores-write-error.md) | fixed | `FailureStatusIT.printScenarioFailsOnAWriteError` |
 | [A seed passed, but its printed scenario was inconclusive](printed-scenario-requires-optional-fault.md) | fixed | `SimulationTest.printedScenarioKeepsAnAddressedFaultOptional` |
 | [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |

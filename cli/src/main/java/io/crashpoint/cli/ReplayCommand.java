@@ -200,13 +200,7 @@ final class ReplayCommand implements Callable<Integer> {
           checkFidelity(
               config, build, isFile, chunkCount, scenario.settings().getSnapshotChunkCount());
       if (printScenario) {
-        specification
-            .commandLine()
-            .getOut()
-            .append(
-                ScenarioWriter.formatScenario(
-                    targetOptions.getTargetName(config), scenario, new TreeMap<>()))
-            .flush();
+        writeScenario(config, scenario);
         return ExitStatus.PASS;
       }
       Evidence evidence = runScenario(build, scenario);
@@ -245,6 +239,20 @@ final class ReplayCommand implements Callable<Integer> {
                       build, config.finding().get("id"), evidence, outcome, sameBuild, later)
                   : formatText(build, evidence, outcome, command, later));
       return ExitStatus.convertVerdict(outcome.verdict());
+    }
+  }
+
+  private void writeScenario(CampaignConfig config, Scenario scenario) throws IOException {
+    specification
+        .commandLine()
+        .getOut()
+        .append(
+            ScenarioWriter.formatScenario(
+                targetOptions.getTargetName(config), scenario, new TreeMap<>()))
+        .flush();
+    // System.out hides its write errors from the writer that wraps it.
+    if (System.out.checkError()) {
+      throw new IOException("cannot write the scenario to standard output");
     }
   }
 

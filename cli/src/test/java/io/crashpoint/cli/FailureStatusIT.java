@@ -48,6 +48,19 @@ class FailureStatusIT {
   }
 
   @ParameterizedTest
+  @CsvSource({"/dev/full, 3", "printed.yaml, 0"})
+  void printScenarioFailsOnAWriteError(String outputFile, int expectedStatus) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("scenario.yaml", "scenario_seed: 1\nsteps: [settle]");
+    String script = "\"$0\" replay scenario.yaml --print-scenario >" + outputFile;
+    Path program = Launcher.ROOT.resolve("cli/src/main/bin/crashpoint");
+
+    launcher
+        .runProcess(List.of("bash", "-c", script, program.toString()))
+        .assertStatus(expectedStatus);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "check, 3",
     "check --fail-fast, 3",
