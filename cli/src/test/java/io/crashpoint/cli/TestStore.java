@@ -111,8 +111,8 @@ final class TestStore implements AutoCloseable {
 
   /** Like a volume snapshot, the copy is one that a member cannot tell from its original. */
   static String formatSnapshotCommand(String source, String destination) {
-    return "rm -rf %2$s && cp -a %1$s %2$s && rm -f %2$s/postgres/crashpoint.identity"
-        .formatted(source, destination);
+    return "rm -rf %2$s && cp -a %1$s %2$s && %3$s %2$s/postgres && rm -f %2$s/postgres/crashpoint.suspect"
+        .formatted(source, destination, locateScript("check-data-directory"));
   }
 
   /** Repeats until no process is new, because a script may start one while it is being listed. */
