@@ -16,7 +16,10 @@ A second power loss tore that rewrite, while an intact record of the last batch 
 
 ## Fix
 
-Recovery cuts and syncs before it rewrites. It syncs also if there is nothing to cut, since a killed process may have left
-an unsynced cut. This costs one more sync in a recovery that has records to rewrite.
+Recovery rewrites nothing that a record in the torn tail proves synced. It saves that proof in the acknowledged index before
+the cut, since a killed process may leave the cut unsynced.
+
+The first fix synced the cut before every rewrite. That was safe, but a library that acknowledges before its sync then lost its
+entries in the rewrite, and the reports blamed recovery.
 
 The first test did not fail without the fix: with one seed and a burst of five, no intact record survived behind the tear.

@@ -18,7 +18,7 @@ class InterruptedRepairIT {
   /** The kill leaves the acknowledged index below two synced batches, which recovery rewrites. */
   private static final String SCRIPT =
       """
-      seed: %2$d
+      seed: %1$d
       traffic: {clients: 1, value_bytes: 2500, read_percent: 0, delete_percent: 0}
       disk: {model: torn, latency: 10ms}
       library: {segment_bytes: 65536, max_batch_entries: 256}
@@ -27,9 +27,9 @@ class InterruptedRepairIT {
       addressed_faults:
         - {node: B, incarnation: 1, phase: follower, role: "#1426", call: truncate, occurrence: 1,
            kind: process-kill}
-        - {node: B, incarnation: 2, phase: recovery, role: "#1426", call: data-sync, occurrence: %1$d,
-           kind: power-loss, loss: "garbage-tail:%2$d"}
-        - {node: B, incarnation: 3, phase: recovery, role: "#1426", %3$s,
+        - {node: B, incarnation: 2, phase: recovery, role: "#1426", call: data-sync, occurrence: 1,
+           kind: power-loss, loss: "garbage-tail:%1$d"}
+        - {node: B, incarnation: 3, phase: recovery, role: "#1426", call: %2$s, occurrence: 1,
            kind: power-loss, loss: garbage-tail}
       """;
 
@@ -37,16 +37,11 @@ class InterruptedRepairIT {
   void restartsAfterTwoTornRepairs() {
     List<RunOutcome> outcomes = new ArrayList<>();
     try (Build build = Build.loadBuild(TargetBundle.locate(Main.getHome(), "raft", List.of()))) {
-      for (int syncCount : List.of(1, 2)) {
-        for (int seed = 0; seed < 40; seed++) {
-          for (String call :
-              List.of(
-                  "call: truncate, occurrence: 1", "call: data-sync, occurrence: " + syncCount)) {
-            Scenario scenario =
-                build.createScenario(
-                    ConfigReader.parse("script.yaml", SCRIPT.formatted(syncCount, seed, call)));
-            outcomes.add(Simulation.runScenario(build.target(), scenario, RunListener.NONE));
-          }
+      for (int seed = 0; seed < 40; seed++) {
+        for (String call : List.of("truncate", "data-sync")) {
+          Scenario scenario =
+              build.createScenario(ConfigReader.parse("script.yaml", SCRIPT.formatted(seed, call)));
+          outcomes.add(Simulation.runScenario(build.target(), scenario, RunListener.NONE));
         }
       }
     }
