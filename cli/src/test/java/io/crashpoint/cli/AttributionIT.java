@@ -217,28 +217,13 @@ class AttributionIT {
 
   @Test
   void windowsOfOneBugAreOneGroupAndNeedNoPowerLoss() throws IOException {
-    Path mutant = Launcher.buildMutant("overlap-truncated-then-rewritten");
-    List<JsonNode> findings = runCampaign("runs: 60", mutant, "out", 1);
+    List<JsonNode> findings =
+        runCampaign("runs: 60", Launcher.buildMutant("overlap-truncated-then-rewritten"), "out", 1);
 
     assertThat(findings)
         .filteredOn(finding -> finding.get("rule").asText().equals("durable-entry-lost"))
         .hasSizeGreaterThan(1)
         .allMatch(finding -> finding.get("group").equals(findings.get(0).get("group")))
-        .filteredOn(finding -> finding.get("disk_model").asText().equals("process"))
-        .hasSizeGreaterThan(1);
-    // A finding may name a power loss only if its scenario passes with process kills.
-    for (JsonNode finding : findings) {
-      if (finding.get("rule").asText().equals("durable-entry-lost")
-          && !finding.get("disk_model").asText().equals("process")) {
-        Path file = directory.resolve("out/findings/" + finding.get("id").asText() + ".yaml");
-        String scenario =
-            Files.readString(file)
-                .replaceAll("(?m)^finding:\\n(  .*\\n)*", "")
-                .replaceAll("kind: power-loss(, loss: [^,}]*)?", "kind: process-kill");
-        launcher
-            .runCommand("replay", launcher.writeFile("killed.yaml", scenario), "--library", mutant)
-            .assertStatus(0);
-      }
-    }
+        .allMatch(finding -> finding.get("disk_model").asText().equals("process"));
   }
 }
