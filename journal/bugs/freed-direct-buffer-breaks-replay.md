@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a benchmark](../second-upstream-score.md)
-- Test: none, because a read of freed memory has no defined result, and can crash the JVM
+- Test: `RealJvmComparisonTest.failsToReplayReadOfFreedBufferBecauseOfOpenBug`
 
 ## Symptom
 

@@ -2,11 +2,11 @@
 
 - State: open
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`
+- Test: `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug`
 
 ## Symptom
 
-Each of these can give a correct library a violation. The test shows them, and expects its comparison to fail.
+Each of these can give a correct library a violation. The tests show them, and expect their comparisons to fail.
 
 - An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores in such a
   class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md).
@@ -16,13 +16,9 @@ Each of these can give a correct library a violation. The test shows them, and e
 - A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
 - A thread's `stackSize` is ignored.
 - A loop of millions of iterations that advances only in a method that it calls takes minutes of virtual time.
-
-Reported, but without a test:
-
 - `Properties` with enum keys has an order that differs between JVMs.
 - String concatenation ignores the monitor of a `StringBuffer`, and the iterator of a `Stack` takes the real monitor.
 - An access to a mapping beyond its truncated file succeeds.
-- With `threads=none`, a thread's name stays `main` after `setName`.
 
 ## Cause
 
@@ -31,5 +27,8 @@ busy wait. A continuation has no stack size. The other cases are gaps in single 
 
 ## Fix
 
-None. Making every write of an enum's initializer an escape was tried, and refused Ratis for a harmless cache. The other
+None for these. Making every write of an enum's initializer an escape was tried, and refused Ratis for a harmless cache. The other
 cases had no attempt.
+
+With `threads=none`, a thread's name stayed `main` after `setName`, which renamed the checker's thread. The name is now part of the run's
+state, like a system property; `returnsResultOfRealPlatform` tests it with `renameCurrentThread`.

@@ -9,7 +9,9 @@ import io.crashpoint.sandbox.fixture.PlatformLibrary;
 import io.crashpoint.sandbox.fixture.SchedulingLibrary;
 import io.crashpoint.sandbox.fixture.SemanticsLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,6 +69,7 @@ class RealJvmComparisonTest {
   @ValueSource(
       strings = {
         "extendFileWhileInterrupted",
+        "renameCurrentThread",
         "findCodeSource",
         "findParentOfCodeSource",
         "findBeanByInterface",
@@ -173,6 +176,9 @@ class RealJvmComparisonTest {
         "serializeHashMap",
         "findEqualListOfEnums",
         "readLinesWhileInterrupted",
+        "concatenateLockedBuffer",
+        "iterateLockedStack",
+        "copyTruncatedMapping",
         "recurseOnLargeStack",
         "advanceLoopInCallee"
       })
@@ -184,6 +190,33 @@ class RealJvmComparisonTest {
             .invoke(null, directory.toString());
     Object actual =
         new FixtureNode(1).callMethod(threadedTarget, "DivergingLibrary." + methodName, "/");
+    expectMismatch(methodName, actual, expected);
+  }
+
+  /** See journal/bugs/remaining-jdk-differences.md. Each load stands for another JVM. */
+  @Test
+  void failsToRepeatOrderOfPropertiesBecauseOfOpenBug(@TempDir Path home) throws Exception {
+    String methodName = "DivergingLibrary.listEnumKeysOfProperties";
+    try (LoadedTarget reloaded =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      expectMismatch(
+          methodName,
+          new FixtureNode(1).callMethod(reloaded, methodName),
+          new FixtureNode(1).callMethod(threadedTarget, methodName));
+    }
+  }
+
+  /** See journal/bugs/freed-direct-buffer-breaks-replay.md. */
+  @Test
+  void failsToReplayReadOfFreedBufferBecauseOfOpenBug() {
+    String methodName = "DivergingLibrary.readFreedBuffers";
+    List<ByteBuffer> retainedBuffers = new ArrayList<>();
+    Object expected = new FixtureNode(1).callMethod(threadedTarget, methodName, retainedBuffers);
+    Object actual = new FixtureNode(1).callMethod(threadedTarget, methodName, retainedBuffers);
+    expectMismatch(methodName, actual, expected);
+  }
+
+  private static void expectMismatch(String methodName, Object actual, Object expected) {
     assertThatThrownBy(
             () -> assertThat(actual).isEqualTo(expected), "expected the failure of %s", methodName)
         .isInstanceOf(AssertionError.class);

@@ -28,6 +28,9 @@ public final class JdkGlobals {
   /** In a shared static initializer, the state of the code that has triggered it. */
   @Nullable JdkGlobals callerGlobals;
 
+  /** The name of the only thread of a target without threads. */
+  String threadName = "main";
+
   Locale locale = Locale.US;
   Locale displayLocale = Locale.US;
   Locale formatLocale = Locale.US;

@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.Enumeration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the calls that inspect or end the process. */
@@ -41,7 +42,16 @@ public final class ProcessCalls {
   /** A target without threads runs on one of the checker's, whose name varies. */
   @Replaces(Thread.class)
   public static String getName(Thread thread) {
-    return isNodeThread(thread) ? "main" : thread.getName();
+    return isNodeThread(thread) ? JdkGlobals.getCurrent().threadName : thread.getName();
+  }
+
+  @Replaces(Thread.class)
+  public static void setName(Thread thread, String name) {
+    if (isNodeThread(thread)) {
+      JdkGlobals.getCurrent().threadName = Objects.requireNonNull(name, "name cannot be null");
+    } else {
+      thread.setName(name);
+    }
   }
 
   @Replaces(Thread.class)
