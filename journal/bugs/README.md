@@ -144,6 +144,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
 | [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
 | [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`, `newestRunningBackupWinsIfItsNodeWasAddedLater` |
+| [A gap before the first entry turned off the quorum rule for a term](gap-before-first-entry-disables-quorum.md) | fixed | `SingleGapTest.checksQuorumsAfterAGapBeforeTheFirstEntry` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
 | [A file that grew while it was read was reported as damaged](growing-file-reported-as-damaged.md) | fixed | `TraceReadingTest.stopsAtTheFirstEndOfAGrowingFile` |

@@ -59,17 +59,23 @@ public final class GapTracker {
     }
     node.forgetLog(model.history);
     node.configurationJustAppended = true;
+    node.configuration = null;
+    node.apply.indexKnown = false;
+    node.apply.configurationIndex = 0;
+    node.vote.commandMayBeForwarded = true;
+    forgetVotes(node);
+  }
+
+  /** Makes unknown the node's votes, and the terms that it has entered or heard of. */
+  static void forgetVotes(NodeState node) {
     node.promises.requestedVotes = null;
     node.vote.receivedTerm = Long.MAX_VALUE;
     node.log.highestIndexInEarlierTerms = Long.MAX_VALUE;
     node.gap.hiddenGrantTerm = Long.MAX_VALUE;
     node.gap.hiddenLeaderTerm = Long.MAX_VALUE;
     node.vote.durable = null;
-    node.configuration = null;
-    node.apply.indexKnown = false;
-    node.apply.configurationIndex = 0;
     node.gap.hiddenVoteBound = null;
-    node.vote.commandMayBeForwarded = true;
+    node.gap.voteGap = null;
   }
 
   /** Starts an incarnation whose disk has {@code origin}. */
@@ -92,6 +98,7 @@ public final class GapTracker {
     node.gap.boundsBeforeGap = null;
     node.gap.uncommittedTerm = null;
     node.gap.singleGap = null;
+    node.gap.voteGap = null;
     node.gap.actionImplyingRecovery = null;
     node.gap.restart = model.complete || node.disk.everReplaced ? null : new Restart();
   }
@@ -174,6 +181,7 @@ public final class GapTracker {
     if (!model.complete && node.disk.everReplaced) {
       DiskOriginRules.checkGrant(model, node, sent);
     }
+    SingleGapRules.recordSent(model, node, sent);
     HiddenTruncationRules.recordSent(model, node, sent);
     GapExpiryRules.recordSent(model, node, sent);
     LostTailRules.recordSent(model, node, sent);
@@ -214,6 +222,7 @@ public final class GapTracker {
     } else if (event instanceof Event.SnapshotRestored) {
       node.gap.captures.recordRestore();
     } else if (event instanceof Event.VoteDurable vote) {
+      node.gap.voteGap = null;
       HiddenVoteRules.recordStoredVote(node, new Vote(vote.term(), vote.votedFor()));
       if (node.gap.hiddenGrantTerm == Long.MAX_VALUE && model.profile.durableVoteRequests()) {
         node.gap.hiddenGrantTerm = vote.term();

@@ -141,7 +141,6 @@ final class LeaderGapRules {
         && tip.term.number == message.term()
         && tip.term != node.leadership
         && message.term() >= node.term
-        && node.gap.lastAffectedIndex > 0
         && message.index() > node.gap.lastAffectedIndex) {
       node.leadership = tip.term;
       recordLeaderCommit(model, node, tip.term);

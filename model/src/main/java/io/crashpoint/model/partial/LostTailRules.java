@@ -147,8 +147,7 @@ final class LostTailRules {
   }
 
   /** Returns the vote that must be durable before {@code sender} sends {@code message}, if any. */
-  private static @Nullable Vote findPromisedVote(
-      Model model, int sender, int receiver, Message message) {
+  static @Nullable Vote findPromisedVote(Model model, int sender, int receiver, Message message) {
     if (message.kind() == Message.Kind.VOTE_RESPONSE && message.success()) {
       return new Vote(message.term(), receiver);
     }

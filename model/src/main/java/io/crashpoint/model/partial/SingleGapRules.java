@@ -1,7 +1,10 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.LogRules;
 import io.crashpoint.model.state.Entry;
+import io.crashpoint.model.state.GapState;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
@@ -9,12 +12,14 @@ import io.crashpoint.model.state.SingleGap;
 import io.crashpoint.model.state.Term;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
 import java.util.List;
 import java.util.Objects;
 
 /**
  * Uses the length of the most common gap: one missing event of a serving node. It cannot do what
- * takes two events, and the next append may show which event it was.
+ * takes two events, and a later append or message may show which event it was.
  */
 final class SingleGapRules {
 
@@ -24,7 +29,7 @@ final class SingleGapRules {
   static void skipEvent(Model model, NodeState node) {
     model.complete = false;
     node.sequence++;
-    if (replayAppend(model, node)) {
+    if (replayAppend(model, node) || replayVote(model, node)) {
       return;
     }
     // One event cannot both change the history and claim the configuration that results.
@@ -36,12 +41,14 @@ final class SingleGapRules {
     Term leadership = node.vote.receivedTerm <= node.term ? node.leadership : null;
     Entry tip = node.log.install == null ? node.log.tip : null;
     Promises promises = new Promises(node.promises);
+    Vote vote = node.vote.durable;
 
     node.gap.captures.recordSingleGap(node.apply);
     GapTracker.forgetState(model, node);
     node.gap.verifiedConfiguration = verified;
     node.gap.eventMissingSinceVerified = true;
     node.gap.uncommittedTerm = uncommitted;
+    node.gap.voteGap = vote == null ? null : new GapState.VoteGap(node.sequence, vote);
 
     if (tip != null) {
       node.gap.singleGap = new SingleGap(node.sequence, tip, leadership);
@@ -80,6 +87,48 @@ final class SingleGapRules {
           getPosition(node, gap.sequence()), Objects.requireNonNull(parent));
     }
     node.gap.singleGap = null;
+  }
+
+  /**
+   * If {@code sent} needs a term or a first vote that the node lacked, the missing event stored it.
+   */
+  static void recordSent(Model model, NodeState node, Event.MessageSent sent) {
+    GapState.VoteGap gap = node.gap.voteGap;
+    if (gap == null) {
+      return;
+    }
+    Message message = sent.message();
+    boolean vote = LostTailRules.findPromisedVote(model, node.id, sent.receiver(), message) != null;
+    boolean acknowledgement =
+        AcknowledgementRules.isAcknowledgement(message)
+            && message.index() > 0
+            && sent.receiver() != NodeSet.NO_NODE
+            && model.history.getTerm(message.term()).leader == sent.receiver();
+    if (((vote || acknowledgement) && gap.previous().term() < message.term())
+        || (vote && gap.previous().equals(new Vote(message.term(), NodeSet.NO_NODE)))) {
+      model.history.hiddenVotePositions.add(getPosition(node, gap.sequence()));
+    }
+  }
+
+  /**
+   * A missing event that stored some vote changed neither the log, the voters nor the state
+   * machine.
+   */
+  private static boolean replayVote(Model model, NodeState node) {
+    if (!model.history.hiddenVotePositions.contains(getPosition(node, node.sequence))) {
+      return false;
+    }
+    GapTracker.forgetVotes(node);
+    node.leadership = null;
+    if (node.log.tip != null) {
+      // Only a later entry can show that the node leads after the gap.
+      node.gap.lastAffectedIndex = node.log.tip.index;
+    }
+    node.gap.uncommittedTerm = null;
+    node.gap.singleGap = null;
+    node.gap.seen = true;
+    node.gap.horizon = null;
+    return true;
   }
 
   /** Replays the missing event if the first pass found it to be an append of a known command. */

@@ -10,6 +10,9 @@ public final class GapState {
   /** What a node's disk may return: its promises and the tip of its log. */
   public record Bounds(Promises promises, @Nullable Entry tip) {}
 
+  /** A missing event, and the durable vote before it. */
+  public record VoteGap(long sequence, Vote previous) {}
+
   /** What the node owes if a disk of unknown origin is its own; null after the next recovery. */
   public @Nullable Promises promisesIfRetained;
 
@@ -49,6 +52,9 @@ public final class GapState {
 
   /** The only missing event since the tip was known, until an observed event changes the log. */
   public @Nullable SingleGap singleGap;
+
+  /** The only missing event since the durable vote was known, until the next one is observed. */
+  public @Nullable VoteGap voteGap;
 
   /** The bounds before a gap in a recovery; they hold again if that recovery's end is observed. */
   public @Nullable Bounds boundsBeforeGap;

@@ -49,6 +49,9 @@ public final class History {
   /** The entries that single missing events appended, by node, incarnation and sequence. */
   public final Map<List<Long>, Entry> hiddenAppendsByPosition = new HashMap<>();
 
+  /** The positions, in that form, of the single missing events that stored a vote. */
+  public final Set<List<Long>> hiddenVotePositions = new HashSet<>();
+
   private final NavigableMap<Long, Term> savedTermsByFirstIndex = new TreeMap<>();
   private final NavigableMap<Long, Term> savedTerms = new TreeMap<>();
   private final Map<Long, List<Entry>> entriesByVoters = new HashMap<>();
@@ -79,6 +82,11 @@ public final class History {
     copy.initialLastIndex = getFormattedIndex();
     copy.pairedNodes = pairedNodes;
     return copy;
+  }
+
+  /** Returns a number that rises with each fact that can change the result of a pass. */
+  public long countFacts() {
+    return savedUpdateCount + hiddenVotePositions.size();
   }
 
   private Configuration getInitialConfiguration() {

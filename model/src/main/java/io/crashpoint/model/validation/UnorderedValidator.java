@@ -24,8 +24,9 @@ import java.util.List;
  * Validates a trace that has no order across nodes and may have gaps. Every rule reads one node's
  * own sequence and facts that hold whenever they were observed, such as an entry's content, so the
  * nodes need no merge. The first pass collects those facts; the second checks each event against
- * all of them, and is repeated if it finds more saved entries. Between the two, one more read may
- * restore missing sends. A last read orders replies and promises by chains of messages.
+ * all of them, and is repeated if it finds more saved entries or missing votes. Between the two,
+ * one more read may restore missing sends. A last read orders replies and promises by chains of
+ * messages.
  */
 public final class UnorderedValidator {
   /** A trace that can be read more than once. */
@@ -60,13 +61,13 @@ public final class UnorderedValidator {
     }
     TraceValidator lastPass;
     Model model;
-    long savedUpdateCount;
+    long factCount;
     do {
       history.propagateFacts();
-      savedUpdateCount = history.savedUpdateCount;
+      factCount = history.countFacts();
       model = createModel(manifest, history);
       lastPass = checkEvents(model, restored);
-    } while (lastPass.getFirstViolation() == null && history.savedUpdateCount != savedUpdateCount);
+    } while (lastPass.getFirstViolation() == null && history.countFacts() != factCount);
     if (manifest.profile().claimLevel() == ClaimLevel.LOG) {
       var causalCheck = new CausalOrderCheck(model);
       restored.readEvents(causalCheck);
