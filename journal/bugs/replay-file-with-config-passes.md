@@ -15,3 +15,6 @@ Only `replay` compared the builds, and it took `--config` to mean a seed.
 ## Fix
 
 All four use `FindingRerun.checkOwnBuild`, and are inconclusive.
+
+The test's assertion on `check` at first passed without the fix: its scenario had no write, which is inconclusive too. It now has one,
+and the test asserts the reason.

@@ -136,16 +136,17 @@ class ReplayIT {
     String build = ConfigReader.read(getFindingFile()).finding().get("build");
     Path file =
         launcher.writeFile(
-            "edited.yaml", "finding: {rule: double-vote, build: '" + build + "'}\nsteps: [settle]");
+            "edited.yaml",
+            "finding: {rule: double-vote, build: '" + build + "'}\nsteps: [{write: 1}]");
 
     assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(3).output())
         .startsWith("inconclusive: the finding did not recur");
     launcher.runCommand("replay", file, "--library", mutant, "--config", file).assertStatus(3);
     launcher.runCommand("replay", file, "--library", mutant, "--bisect").assertStatus(125);
-    launcher
-        .runCommand(
-            "check", file, "--library", mutant, "--runs=1", "--strategy=random", "--output=edited")
-        .assertStatus(3);
+    Launcher.Result checked =
+        launcher.runCommand(
+            "check", file, "--library", mutant, "--runs=1", "--strategy=random", "--output=edited");
+    assertThat(checked.assertStatus(3).output()).contains("the finding did not recur");
   }
 
   @Test
