@@ -128,7 +128,7 @@ Read, not run: a probe's lost entry that its replay refutes is deferred, and any
 |---|---|---|
 | `AttributionIT`, masks | More crashes and snapshots, because the new generator first reaches one mutant in the 25th run, and the test has 24 | As strict: the assertions are unchanged, and 300 runs of the old workload give 13 masked runs and no inconclusive one |
 | `AttributionIT`, ids after edits | Uses the output directory instead of `--baseline` | As strict: a new test asserts `ongoing` with a baseline |
-| `.ci/real-writes` | Ignores lines without a quoted path | Every traced call but `fchmod` has one |
+| `.ci/real-writes` | Ignores lines without a quoted path | Every traced call but `fchmod` has one. Since narrowed to lines of unknown calls |
 | The liveness bound | Counts all operations, not only bursts | Three mutants that stall violate in 33, 33 and 5 of 400 runs, before and after |
 | New tests on the real threads of Ratis, SOFAJRaft and jgroups-raft | | No failure in 2,007 executions, at a load average of 80 |
 
@@ -184,7 +184,7 @@ are on by default, and 50 of its 300 runs had a power loss. With those off too, 
 | `AttributionIT`, `PlannerTest` | Focused runs are off | The assertions are unchanged, but no longer cover the default. The six pairs above used the default |
 | `HandoverIT` | One bisection of a good build was removed | The moved scenario still asserts that |
 | `ExitStatusIT`, `ImpliedSituationsTest` | Three voters | As strict: smaller groups are new, and ask for no install |
-| `.ci/adapter-example` | `verify-target --runs 2` | Fewer determinism seeds, and one more adapter |
+| `.ci/adapter-example` | `verify-target --runs 2` | Fewer determinism seeds, and one more adapter. Since restored to 20 runs |
 | `LegalBehaviourTest`, `.ci/rolling-upgrade` | Moved | Every case remains, and the upgrade runs in `.ci/previous-release` |
 | `ArchitectureIT`, `.ci/real-writes` | Fewer exemptions | Stricter |
 

@@ -23,3 +23,6 @@ That remains the answer for a file without a signature, whose rule another bug m
 
 The S2 file names no build and no rule, so it equals a scenario that rightly passes. A build id also covers the adapter, so after
 an upgrade a bundled target looks like a fixed library. Restoring the old hash order would restore its bug.
+
+`.ci/previous-release` once accepted either verdict for every S2 file, and tried 50 seeds. It now requires the violation from the
+unchanged file of 0.3.0. For that of 0.2.0, the pass is an expected failure, and one fixed seed must show the bug.
