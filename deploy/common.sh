@@ -137,9 +137,9 @@ write_file() {
   sync "$1" "${1%/*}"
 }
 
-# compute_checksum DIR: covers the tables, the commit states and the control file of a PostgreSQL directory.
+# compute_checksum DIR: covers the tables, the commit states, the log and the control file of a PostgreSQL directory.
 compute_checksum() {
-  (cd "$1" && find base global pg_xact pg_multixact -type f ! -name pg_internal.init -exec cksum {} +) | LC_ALL=C sort | sha256sum
+  (cd "$1" && find base global pg_xact pg_multixact pg_wal/ -type f ! -name pg_internal.init -exec cksum {} +) | LC_ALL=C sort | sha256sum
 }
 
 # save_checksum DIR: after a shutdown, lets check-data-directory tell a whole copy from one that began earlier.

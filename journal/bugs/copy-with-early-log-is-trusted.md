@@ -15,5 +15,5 @@ a connection, and the election waited for that member.
 
 ## Fix
 
-`check-data-directory` reads a copy's log with `pg_waldump`, from the checkpoint to that point, and calls the directory damaged
-if it cannot. Adding `pg_wal` to the checksum would not do: a suspect directory is replaced only once the others commit.
+`check-data-directory` reads a suspect copy's log with `pg_waldump`, from the checkpoint to that point, and calls the directory damaged
+if it cannot. The checksum covers `pg_wal` too, but that alone would not do: a suspect directory is replaced only once the others commit.

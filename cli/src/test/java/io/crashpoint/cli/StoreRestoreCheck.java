@@ -271,6 +271,20 @@ final class StoreRestoreCheck {
   }
 
   @Test
+  void acceptsLogWithPreallocatedSegments() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.killMembers(0);
+      store.runShell(
+          "cp -a store-0/postgres copy && truncate -s 16M copy/pg_wal/0000000100000001000000{10..99} && "
+              + TestStore.locateScript("check-data-directory")
+              + " copy &>output; true");
+      assertThat(directory.resolve("output")).content().isEmpty();
+    }
+  }
+
+  @Test
   void trustsCrashedServerWhoseOwnerChangedAfterCheckpoint() throws Exception {
     try (TestStore store = new TestStore(directory, 1)) {
       store.startMembers(0);
