@@ -305,15 +305,18 @@ final class StoreRestoreCheck {
   void suspectsOnlyCopyThatBeganBeforeShutdown(int memberCount) throws Exception {
     try (TestStore store = new TestStore(directory, memberCount)) {
       store.startMembers(IntStream.range(0, memberCount).toArray());
+      store.waitUntilReady();
+      // A standby may stop before it has replayed the commits.
+      int primary = memberCount == 1 ? 0 : store.findRoles().primary();
       store.commitArtifacts();
-      store.runShell("cp -a store-0/postgres/base early-base; test -d early-base");
+      store.runShell("cp -a store-" + primary + "/postgres/base early-base; test -d early-base");
       store.commitAndAudit();
-      store.stopMember(0);
+      store.stopMember(primary);
       store.runShell(
           """
           set -e
-          cp -r store-0/postgres whole
-          cp -a store-0/postgres torn
+          cp -r store-%2$d/postgres whole
+          cp -a store-%2$d/postgres torn
           rm -r torn/base
           mv early-base torn/base
           cp -a torn earlier-release
@@ -322,7 +325,7 @@ final class StoreRestoreCheck {
           %1$s whole
           %1$s torn
           """
-              .formatted(TestStore.locateScript("check-data-directory")));
+              .formatted(TestStore.locateScript("check-data-directory"), primary));
       assertThat(directory.resolve("whole/crashpoint.suspect")).doesNotExist();
       assertThat(directory.resolve("torn/crashpoint.suspect")).exists();
       ExpectedFailure.expectFailure(
