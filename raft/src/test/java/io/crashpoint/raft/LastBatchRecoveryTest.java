@@ -162,6 +162,16 @@ class LastBatchRecoveryTest {
   }
 
   @Test
+  void repeatsInterruptedIndexWriteInTheSameSlot() throws IOException {
+    byte[] expected = Files.readAllBytes(indexFile);
+    Files.write(indexFile, indexBeforeBatch);
+
+    cluster.startNode(A);
+
+    assertThat(indexFile).hasBinaryContent(expected);
+  }
+
+  @Test
   void restoredNodeAcceptsIndexThatWasCopiedAfterTheLog() throws IOException {
     Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), batchOffset));
 

@@ -48,6 +48,7 @@ final class AcknowledgedIndexFile {
   private boolean writableInPlace;
   private boolean slotsEqual;
   private int nextSlotOffset;
+  private boolean nextSlotNewest;
   private @Nullable FileChannel channel;
 
   AcknowledgedIndexFile(StorageFiles files, TaskQueue queue, Path directory) {
@@ -78,6 +79,7 @@ final class AcknowledgedIndexFile {
     long newestIndex = Math.min(firstIndex, secondIndex) == UNREADABLE ? UNREADABLE : intactIndex;
     // The sync of the newest slot may have failed, so only the other one is certainly on disk.
     nextSlotOffset = firstIndex == newestIndex ? 0 : BLOCK_BYTES;
+    nextSlotNewest = newestIndex != UNREADABLE && !slotsEqual;
     return newestIndex;
   }
 
@@ -109,6 +111,11 @@ final class AcknowledgedIndexFile {
     if (!writableInPlace || intactIndex < 0 || index < intactIndex) {
       replaceIndex(index);
     } else if (index > intactIndex || !slotsEqual) {
+      if (nextSlotNewest && index > intactIndex) {
+        // The log grew after the newest slot's sync. The other slot may hold an unsynced write.
+        nextSlotOffset = BLOCK_BYTES - nextSlotOffset;
+      }
+      nextSlotNewest = false;
       StorageFiles.writeFully(getChannel(), encodeIndex(index), nextSlotOffset);
       intactIndex = index;
       slotsEqual = false;
@@ -128,6 +135,7 @@ final class AcknowledgedIndexFile {
     writableInPlace = true;
     slotsEqual = true;
     nextSlotOffset = 0;
+    nextSlotNewest = false;
     TemporaryFile file = new TemporaryFile(files, path);
     ByteBuffer content = ByteBuffer.allocate(FILE_BYTES).put(encodeIndex(index));
     file.appendBytes(content.position(BLOCK_BYTES).put(encodeIndex(index)).flip());
