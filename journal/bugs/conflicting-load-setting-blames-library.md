@@ -14,5 +14,5 @@ A value of the file overrides `Target.getLoadSettings`, but the step still requi
 
 ## Fix
 
-If the step stalls while a running node has another value, it is incomplete, and the message names the setting. That covers `reconfigure` too.
+If the step stalls while a running node has another value, the run is inconclusive, and the message names the setting. That covers `reconfigure` too.
 Refusing the file was rejected: stored findings must open, and many other values pass.

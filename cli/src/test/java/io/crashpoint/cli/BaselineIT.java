@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BaselineIT {
   private static final String NIGHT =
@@ -54,6 +56,31 @@ class BaselineIT {
 
     assertThat(readStatuses(launcher, "out", "findings").values()).containsOnly("ongoing");
     assertThat(directory.resolve("out/previous/runs.ndjson")).hasContent(firstRuns);
+  }
+
+  /** With 300KB the file's own run stalls, and with 100KB only its variants do. */
+  @ParameterizedTest
+  @ValueSource(strings = {"300KB", "100KB"})
+  void stallWithoutTheLoadSettingsIsNoFix(String snapshotSize) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "stall.yaml",
+        """
+        finding: {id: stall, rule: no-progress}
+        scenario_seed: 1
+        network: {bandwidth: 30KB}
+        snapshot: {bytes: %s}
+        library: {catch_up_election_timeouts: 10}
+        steps: [{elect: A}, {write: 5}, {snapshot: all}, {settle_under_load: [A, B, D]}]
+        """
+            .formatted(snapshotSize));
+    launcher.writeFile("idle.yaml", IDLE + "saved_findings: [stall.yaml]");
+
+    launcher.runCommand("replay", "stall.yaml").assertStatus(3);
+    launcher.runCommand("check", "idle.yaml", "--output", "out").assertStatus(3);
+    assertThat(directory.resolve("out/summary.json"))
+        .content()
+        .contains("'catch_up_election_timeouts' at 10000");
   }
 
   @Test

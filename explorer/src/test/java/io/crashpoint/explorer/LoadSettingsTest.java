@@ -3,6 +3,7 @@ package io.crashpoint.explorer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.model.Verdict;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +27,16 @@ class LoadSettingsTest {
 
     assertThat(result.verdict()).isEqualTo(expectedVerdict);
     assertThat(result.message()).matches(expectedMessage);
+  }
+
+  @Test
+  void stallOfAFindingFileIsInconclusive() {
+    RunResult result =
+        TestTargets.executeFirstRun(
+            TestTargets.createExecutor(
+                TestTargets.CORRECT, CONFIG.formatted(10) + "finding: {id: stall}"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.message()).contains("'catch_up_election_timeouts' at 10000");
   }
 }

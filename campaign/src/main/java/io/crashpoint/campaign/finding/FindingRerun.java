@@ -3,6 +3,7 @@ package io.crashpoint.campaign.finding;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Check;
@@ -52,7 +53,7 @@ public final class FindingRerun {
    * A violation with another timing than that of a finding's file.
    *
    * @param scenario the run with the finding's signature; null if the file has no signature, so
-   *     that only the rule is known to be the same
+   *     that only the rule is known to be the same, or if the run has an undecided stall
    */
   public record Recurrence(String description, @Nullable Scenario scenario) {}
 
@@ -63,6 +64,9 @@ public final class FindingRerun {
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final ScenarioVariants variants;
   private int neighbourCount;
+
+  /** A stall in one of the runs, which may be the finding. */
+  private @Nullable String undecidedStall;
 
   private FindingRerun(Build build, FindingFile file) {
     this.build = build;
@@ -95,14 +99,16 @@ public final class FindingRerun {
     }
     try {
       EarlierFinding judged = rerun.judgeFinding(earlier);
-      return judged.status() == FindingStatus.NOT_REPRODUCED && file.saved()
+      return judged.status() == FindingStatus.NOT_REPRODUCED
+              && (file.saved() || rerun.undecidedStall != null)
           ? rerun.createFailure(
               judged,
               Verdict.INCONCLUSIVE,
               file.path()
                   + " did not test its finding: "
                   + judged.detail()
-                  + "; update the file, or remove it from saved_findings")
+                  + "; update the file"
+                  + (file.saved() ? ", or remove it from saved_findings" : ""))
           : new Result(judged, List.copyOf(rerun.groups.values()), List.of());
     } catch (RuntimeException exception) {
       String message = ExceptionText.sanitizeText(exception.toString());
@@ -130,7 +136,18 @@ public final class FindingRerun {
     }
     FindingRerun rerun =
         new FindingRerun(build, new FindingFile(id, id, id, config.text(), /* saved= */ true));
-    return rerun.searchOtherTimings().map(rerun::createRecurrence);
+    return rerun
+        .searchOtherTimings()
+        .map(rerun::createRecurrence)
+        .or(rerun::findUndecidedRecurrence);
+  }
+
+  private Optional<Recurrence> findUndecidedRecurrence() {
+    return Optional.ofNullable(undecidedStall)
+        .map(
+            stall ->
+                new Recurrence(
+                    "the file's own run passes, but with another timing " + stall, null));
   }
 
   private Recurrence createRecurrence(String source) {
@@ -210,6 +227,10 @@ public final class FindingRerun {
     if (scripted.verdict() != Verdict.PASS) {
       return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
     }
+    if (undecidedStall != null) {
+      return earlier.withStatus(
+          FindingStatus.NOT_REPRODUCED, "with another timing " + undecidedStall);
+    }
     if (isTruncated()) {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED, "its file lacks faults or steps that its seed has");
@@ -258,6 +279,9 @@ public final class FindingRerun {
   }
 
   private void addFindings(Schedule schedule, RunOutcome outcome) {
+    if (undecidedStall == null && Rule.NO_PROGRESS.getId().equals(header.get("rule"))) {
+      undecidedStall = outcome.statistics().getUndecidedStall();
+    }
     if (outcome.violation() == null) {
       return;
     }

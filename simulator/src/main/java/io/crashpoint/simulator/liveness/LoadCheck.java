@@ -68,12 +68,12 @@ public final class LoadCheck {
 
   /**
    * Requires the progress; {@code requestedVoters} is the {@link NodeSet} to change to, or 0 for
-   * none. Returns why a stall is no violation although no fault excuses it, or null.
+   * none. A stall without the target's load settings makes the run inconclusive.
    */
-  public @Nullable String checkProgress(long requestedVoters) {
+  public void checkProgress(long requestedVoters) {
     long voters = context.getClaimLevel().includes(ClaimLevel.VOTERS) ? requestedVoters : 0;
     if (cluster.excuseStallByDamage()) {
-      return null;
+      return;
     }
     LivenessCheck liveness = new LivenessCheck(context, cluster, clients, recorder);
     liveness.endFaults();
@@ -120,7 +120,9 @@ public final class LoadCheck {
     }
     recorder.removeObserver(observer);
     cluster.setSettling(false);
-    return settingConflict;
+    if (settingConflict != null) {
+      recorder.getStatistics().setUndecidedStall(settingConflict);
+    }
   }
 
   private void sendRequests(long voters, VoterChangeRequest request, PacedWriter writer) {
@@ -216,7 +218,7 @@ public final class LoadCheck {
                 .getSettings()
                 .getLibrarySetting(required.getKey())
                 .equals(required.getValue())) {
-          return "it stalled, but the target claims progress under load only with library setting '%s' at %s"
+          return "settle_under_load stalled, but the target claims progress under load only with library setting '%s' at %s"
               .formatted(required.getKey(), required.getValue());
         }
       }
