@@ -10,4 +10,8 @@ import io.crashpoint.model.Answer;
  * @param configuration the recovered voters, as text
  */
 public record RecoveryAnswer(
-    Answer data, Answer voters, boolean installedHistory, String configuration) {}
+    Answer data, Answer voters, boolean installedHistory, String configuration) {
+  /** The node was restarted, but failed before any recovery finished. */
+  public static final RecoveryAnswer START_REFUSED =
+      new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "none (start refused)");
+}

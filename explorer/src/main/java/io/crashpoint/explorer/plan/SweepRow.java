@@ -3,6 +3,7 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.RecoveryAnswer;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.model.Answer;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.step.CallAddress;
 import java.util.SortedSet;
@@ -13,7 +14,8 @@ import java.util.TreeSet;
  *
  * @param runCount one for each class of loss, and for each second crash that the cluster ran
  * @param histories "old", "new" or both
- * @param configurations the voter sets that were recovered
+ * @param configurations the voter sets that were recovered, and an entry for an excused refusal to
+ *     start
  */
 public record SweepRow(
     String profile,
@@ -31,7 +33,12 @@ public record SweepRow(
     SortedSet<String> configurations = new TreeSet<>();
     Answer data = Answer.UNKNOWN;
     Answer voters = Answer.UNKNOWN;
-    if (recovery != null) {
+    if (RecoveryAnswer.START_REFUSED.equals(recovery)) {
+      // In a run that passes, the refusal has an excuse, such as damage to the node's disk.
+      if (result.verdict() == Verdict.PASS) {
+        configurations.add(RecoveryAnswer.START_REFUSED.configuration());
+      }
+    } else if (recovery != null) {
       histories.add(recovery.installedHistory() ? "new" : "old");
       configurations.add(recovery.configuration());
       data = recovery.data();

@@ -73,7 +73,7 @@ final class SweepTotals {
     }
     List<SweepRow> uncheckedRows =
         rows.values().stream()
-            .filter(row -> row.histories().isEmpty() && row.violationCount() == 0)
+            .filter(row -> row.configurations().isEmpty() && row.violationCount() == 0)
             .toList();
     if (!uncheckedRows.isEmpty()) {
       CallAddress first = uncheckedRows.get(0).address();

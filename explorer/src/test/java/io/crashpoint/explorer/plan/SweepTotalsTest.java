@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunFeedback;
+import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.TestResults;
+import io.crashpoint.explorer.TestTargets;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.step.Phase;
 import java.util.List;
@@ -83,6 +86,22 @@ class SweepTotalsTest {
         .asString()
         .contains("did not pass")
         .doesNotContain("no crash point");
+  }
+
+  @Test
+  void excusedRefusalToStartDecidesACrashPoint() {
+    String config =
+        """
+        sweep: {nodes: B}
+        disk: {model: corrupt}
+        steps: [{elect: A}, {write: 2}, {damage_disk: B}, {write: 2}]
+        """;
+    RunExecutor executor = TestTargets.createExecutor(TestTargets.CORRECT, config);
+    CampaignTotals totals =
+        TestResults.runSearch(config, task -> executor.executeRun(task, new SearchState()));
+    assertThat(totals.getSweepRows()).anyMatch(row -> row.histories().isEmpty());
+    assertThat(totals.listShortfalls()).isEmpty();
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
