@@ -214,6 +214,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
+| [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
@@ -261,6 +262,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The platform `MBeanServer` found no bean](platform-bean-server-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Platform beans returned values of the host](platform-beans-leak-host.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Tests with real processes collide on ports](port-probe-fails-concurrent-bind.md) | fixed | `FreePortsTest.neverProbesPortThatAnotherLauncherReserved` |
+| [Whole copies of stopped store members were discarded as damaged](preallocated-segment-discards-intact-copies.md) | fixed | `StoreRestoreCheck.acceptsLogWithPreallocatedSegments` |
 | [A preempted pool worker was reported as a deadlock](preempted-pool-worker-called-deadlock.md) | fixed | `SchedulingTest.workerPreemptedInItsQueueIsNoDeadlock` |
 | [The commands of `previous/report.html` failed](previous-report-does-not-replay.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
 | [`replay --print-scenario` exited with 0 after a write error](print-scenario-ignores-write-error.md) | fixed | `FailureStatusIT.printScenarioFailsOnAWriteError` |
@@ -275,6 +277,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A rebuilt jar was saved in place of the checked one](rebuilt-jar-saved-as-build.md) | fixed | `CheckedInputsIT.aJarThatIsRebuiltDuringTheCampaignIsNeitherCheckedNorSaved` |
 | [Without `step`, a recovery could treat an uncommitted entry as committed](recovered-commit-passes-without-steps.md) | fixed | `LeadershipEndTest.rejectsARecoveredCommitThatNoLeaderMade` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
+| [A power loss during recovery tore both slots of the acknowledged index](recovery-tears-both-index-slots.md) | fixed | `LastBatchRecoveryTest.repeatsInterruptedIndexWriteInTheSameSlot` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
@@ -356,6 +359,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
 | [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | `StoreRestoreCheck.promotesNoSuspectDirectoryBesideTrustedMembers` |
+| [A sweep was inconclusive if a damaged node rightly refused to start](sweep-after-damage-is-inconclusive.md) | fixed | `SweepTotalsTest.excusedRefusalToStartDecidesACrashPoint` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
 | [A sweep omitted second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | fixed | `SweepCompletenessTest.secondCrashReachesAWriteThatOnlyARestartedNodeMakesLater`, `DecidingCaseIT.mutantIsCaughtWithTheRightAnswers` |
 | [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
