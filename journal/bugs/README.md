@@ -56,6 +56,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A busy worker filled its disk with copies of a native library](busy-executor-is-never-replaced.md) | fixed | `FleetTest.replacesExecutorThatIsNeverIdle` |
 | [A worker accepted a heap that the default campaign exhausts](c1-accepted-heap-is-exhausted.md) | fixed | `MemoryBudgetTest`, `FleetTest.keepsTaskThatExhaustsSmallHeap` |
 | [`call_in_recovery` passed without a recovery](call-in-recovery-without-restart.md) | fixed | `ScriptMonitorTest.callInRecoveryNeedsARestart` |
+| [A campaign with a full heap never ended](campaign-hangs-with-full-heap.md) | fixed | `FailureStatusIT.anOutOfMemoryErrorOutsideARunEndsTheCampaign` |
 | [A campaign's key ignored the order of its jars](campaign-key-ignores-jar-order.md) | fixed | `CampaignTasksIT.theKeyCoversTheOrderOfJarsButNotTheirPaths` |
 | [A campaign took the results of one with other inputs](campaign-key-omits-inputs.md) | fixed | `BaselineChainIT.theKeyCoversTheTimeLimitAndTheContentOfTheCanary` |
 | [A canary or included file in the output directory was moved](canary-and-include-in-output-are-moved.md) | fixed | `OutputReuseIT.keepsTheCanaryAndIncludedFiles` |

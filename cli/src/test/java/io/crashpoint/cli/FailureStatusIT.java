@@ -38,6 +38,62 @@ class FailureStatusIT {
     }
   }
 
+  /** The Raft target, whose runs exhaust the heap as the property {@code exhaustion} specifies. */
+  public static final class LeakingTarget extends ForwardingTarget {
+    private static Object[] retainedBlocks = {};
+
+    public LeakingTarget() throws ReflectiveOperationException {
+      super(new ExhaustedTarget());
+    }
+
+    @Override
+    public TargetNode startNode(NodeEnvironment environment) {
+      if ("reporting".equals(System.getProperty("exhaustion"))) {
+        throw new OutOfMemoryError() {
+          @Override
+          public String getLocalizedMessage() {
+            throw this;
+          }
+        };
+      }
+      for (int blockBytes = 1 << 20; ; blockBytes /= 32) {
+        try {
+          while (true) {
+            retainedBlocks = new Object[] {retainedBlocks, new byte[blockBytes]};
+          }
+        } catch (OutOfMemoryError error) {
+          if (blockBytes == 0) {
+            throw error;
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"reporting", "permanent"})
+  void anOutOfMemoryErrorOutsideARunEndsTheCampaign(String exhaustion) throws IOException {
+    Path target = RaftVariantBundle.createBundle(directory, LeakingTarget.class);
+    Launcher launcher =
+        new Launcher(directory, Map.of("JAVA_OPTS", "-Xmx256m -Dexhaustion=" + exhaustion));
+
+    Launcher.Result result =
+        launcher.runCommand(
+            "check",
+            "--target",
+            target,
+            "--runs",
+            4,
+            "--threads",
+            1,
+            "--seed",
+            1,
+            "--output",
+            "out");
+
+    assertThat(result.assertStatus(3).errors()).contains("error: out of memory in a heap of");
+  }
+
   @Test
   void everyLineOfJavaOptsReachesTheJvm() {
     String options = "-Xmx1g\r\n\n-Draft.mode=fast\n-XshowSettings:properties\n";
