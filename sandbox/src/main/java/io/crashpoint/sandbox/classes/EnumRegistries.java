@@ -2,7 +2,9 @@ package io.crashpoint.sandbox.classes;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -50,13 +52,25 @@ public final class EnumRegistries {
     ClassNode outer = new ClassNode();
     reader.accept(outer, 0);
     Set<String> sharedNames =
-        listAccesses(outer.name, outer, nested).stream()
+        listAccesses(createInitializerCall(outer), outer, nested).stream()
             .map(access -> access.name)
             .filter(mutableFieldNames::contains)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    List<String> aliasedNames =
+        listAccesses(createInitializerCall(nested), outer, nested).stream()
+            .filter(access -> mutableFieldNames.contains(access.name))
+            .filter(
+                access ->
+                    access.getOpcode() == Opcodes.GETSTATIC
+                        || mayStoreAlias(access, mutableFieldNames, outer, nested))
+            .map(access -> access.name)
+            .toList();
+    if (!Collections.disjoint(sharedNames, aliasedNames)) {
+      sharedNames.addAll(aliasedNames);
+    }
     // Any other field may then be a view of a shared one.
     boolean isReadByInitializer =
-        listAccesses(nested.name, outer, nested).stream()
+        listAccesses(createInitializerCall(nested), outer, nested).stream()
             .anyMatch(
                 access ->
                     access.getOpcode() == Opcodes.GETSTATIC && sharedNames.contains(access.name));
@@ -89,11 +103,48 @@ public final class EnumRegistries {
   }
 
   /**
-   * Returns the accesses to fields of {@code nested} that the initializer of {@code className}
-   * reaches.
+   * Returns whether the value of {@code store} has a second use, or its statement uses a local
+   * reference or one of {@code mutableFieldNames}.
    */
+  private static boolean mayStoreAlias(
+      FieldInsnNode store, List<String> mutableFieldNames, ClassNode outer, ClassNode nested) {
+    for (AbstractInsnNode instruction = store.getPrevious();
+        instruction != null && !isStatementEnd(instruction);
+        instruction = instruction.getPrevious()) {
+      if (instruction.getOpcode() == Opcodes.ALOAD
+          || instruction.getOpcode() == Opcodes.ASTORE
+          || listAccesses(instruction, outer, nested).stream()
+              .anyMatch(access -> mutableFieldNames.contains(access.name))) {
+        return true;
+      }
+    }
+    return followsDup(store);
+  }
+
+  private static boolean isStatementEnd(AbstractInsnNode instruction) {
+    return switch (instruction.getOpcode()) {
+      case Opcodes.PUTSTATIC, Opcodes.ASTORE -> !followsDup(instruction);
+      // DUP, requireNonNull and POP check the receiver of a method reference.
+      case Opcodes.POP -> !followsDup(instruction.getPrevious());
+      default ->
+          instruction instanceof MethodInsnNode call
+              && call.desc.endsWith(")V")
+              && !call.name.equals("<init>");
+    };
+  }
+
+  private static boolean followsDup(AbstractInsnNode instruction) {
+    AbstractInsnNode previous = instruction.getPrevious();
+    return previous != null && previous.getOpcode() == Opcodes.DUP;
+  }
+
+  private static MethodInsnNode createInitializerCall(ClassNode owner) {
+    return new MethodInsnNode(Opcodes.INVOKESTATIC, owner.name, "<clinit>", "()V");
+  }
+
+  /** Returns the accesses to fields of {@code nested} that {@code rootInstruction} reaches. */
   private static List<FieldInsnNode> listAccesses(
-      String className, ClassNode outer, ClassNode nested) {
+      AbstractInsnNode rootInstruction, ClassNode outer, ClassNode nested) {
     Map<String, MethodNode> unvisitedMethods = new HashMap<>();
     for (ClassNode owner : List.of(outer, nested)) {
       owner.methods.forEach(
@@ -101,7 +152,7 @@ public final class EnumRegistries {
     }
     List<FieldInsnNode> accesses = new ArrayList<>();
     Queue<AbstractInsnNode> instructions = new ArrayDeque<>();
-    instructions.add(new MethodInsnNode(Opcodes.INVOKESTATIC, className, "<clinit>", "()V"));
+    instructions.add(rootInstruction);
     while (!instructions.isEmpty()) {
       AbstractInsnNode instruction = instructions.remove();
       if (instruction instanceof MethodInsnNode call) {
