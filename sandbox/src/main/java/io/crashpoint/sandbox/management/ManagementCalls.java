@@ -6,13 +6,9 @@ import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SystemProperties;
 import io.crashpoint.target.NodeEnvironment;
-import java.lang.management.BufferPoolMXBean;
-import java.lang.management.ClassLoadingMXBean;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
-import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryUsage;
 import java.lang.management.OperatingSystemMXBean;
 import java.lang.management.PlatformManagedObject;
@@ -21,12 +17,13 @@ import java.lang.management.ThreadMXBean;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import javax.management.JMException;
+import javax.management.MBeanInfo;
 import javax.management.MBeanServer;
 import javax.management.NotificationBroadcasterSupport;
 import javax.management.ObjectName;
@@ -175,21 +172,23 @@ public final class ManagementCalls {
 
   /** Registers the beans that the getters of {@link ManagementFactory} return to a target. */
   static void registerPlatformBeans(MBeanServer server) throws JMException {
-    List<PlatformManagedObject> beans = new ArrayList<>(List.of(RUNTIME_BEAN, SYSTEM_BEAN));
-    Stream.of(
-            ThreadMXBean.class,
-            ClassLoadingMXBean.class,
-            CompilationMXBean.class,
-            MemoryPoolMXBean.class,
-            BufferPoolMXBean.class)
-        .forEach(type -> beans.addAll(ManagementFactory.getPlatformMXBeans(type)));
-    for (PlatformManagedObject bean : beans) {
-      server.registerMBean(bean, bean.getObjectName());
+    Map<ObjectName, Object> beansByName = new TreeMap<>();
+    for (var type : ManagementFactory.getPlatformManagementInterfaces()) {
+      getPlatformMXBeans(type).forEach(bean -> beansByName.put(bean.getObjectName(), bean));
     }
-    server.registerMBean(
+    beansByName.put(
+        MEMORY_BEAN.getObjectName(),
         new StandardEmitterMBean(
-            MEMORY_BEAN, MemoryMXBean.class, true, new NotificationBroadcasterSupport()),
-        MEMORY_BEAN.getObjectName());
+            MEMORY_BEAN, MemoryMXBean.class, true, new NotificationBroadcasterSupport()) {
+          /** {@link MBeanServer#isInstanceOf} loads the class by this name. */
+          @Override
+          protected String getClassName(MBeanInfo info) {
+            return MemoryMXBean.class.getName();
+          }
+        });
+    for (Map.Entry<ObjectName, Object> entry : beansByName.entrySet()) {
+      server.registerMBean(entry.getValue(), entry.getKey());
+    }
   }
 
   private static <T> T createBean(
