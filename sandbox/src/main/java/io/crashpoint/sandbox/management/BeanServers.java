@@ -4,25 +4,23 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.target.NodeEnvironment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.IdentityHashMap;
 import java.util.Set;
 import javax.management.MBeanServer;
 import javax.management.MBeanServerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The platform {@link MBeanServer} of each node in a run. A restart replaces it. */
-final class BeanServers {
+/** The platform {@link MBeanServer} of each incarnation in a run. */
+public final class BeanServers {
   /** A server gets the platform's beans at its first other call, because that is slow. */
   private static final Set<String> REGISTRATION_METHODS =
       Set.of("registerMBean", "unregisterMBean");
 
-  private static final int NO_NODE = -1;
-
-  private final Map<Integer, NodeServer> serversByNode = new HashMap<>();
+  /** Code outside a node's task has the key null. */
+  private final IdentityHashMap<@Nullable NodeEnvironment, NodeServer> serversByIncarnation =
+      new IdentityHashMap<>();
 
   private static final class NodeServer {
-    final @Nullable NodeEnvironment incarnation = Sandbox.getCurrent().getEnvironment();
     final MBeanServer server = MBeanServerFactory.newMBeanServer();
     boolean hasPlatformBeans;
   }
@@ -44,18 +42,22 @@ final class BeanServers {
     }
   }
 
+  /** Discards the server of the ended {@code incarnation}, whose beans retain its memory. */
+  public static void discardServer(NodeEnvironment incarnation) {
+    getInstance().serversByIncarnation.remove(incarnation);
+  }
+
   private static NodeServer getCurrentServer() {
-    Sandbox sandbox = Sandbox.getCurrent();
-    NodeEnvironment environment = sandbox.getEnvironment();
-    BeanServers servers =
-        (BeanServers)
-            sandbox
-                .getRunState()
-                .getSingletons()
-                .computeIfAbsent(BeanServers.class, type -> new BeanServers());
-    return servers.serversByNode.compute(
-        environment == null ? NO_NODE : environment.getNodeId(),
-        (node, server) ->
-            server != null && server.incarnation == environment ? server : new NodeServer());
+    return getInstance()
+        .serversByIncarnation
+        .computeIfAbsent(Sandbox.getCurrent().getEnvironment(), incarnation -> new NodeServer());
+  }
+
+  private static BeanServers getInstance() {
+    return (BeanServers)
+        Sandbox.getCurrent()
+            .getRunState()
+            .getSingletons()
+            .computeIfAbsent(BeanServers.class, type -> new BeanServers());
   }
 }
