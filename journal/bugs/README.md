@@ -112,6 +112,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
 | [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [What an enum's constructor stored in another class was discarded](enum-registry-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.reportsEscapeIfEnumChangesIsolatedClass` |
+| [A view of an enum's registry was empty](enum-registry-view-is-empty.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
@@ -260,6 +261,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Clients that paused inside the request line blocked the others](paused-request-lines-block-clients.md) | fixed | `MemoryLimitIT.servesLargePutBesideClientsThatPauseInRequestLine` |
 | [A node connects to itself on a stopped peer's port](peer-self-connection-blocks-restart.md) | fixed | `PeerConnectionsTest` (the proof of the role `SENDER`) |
 | [17 pipelined requests get no response](pipelined-requests-get-no-response.md) | fixed | `HttpConnectionTest.suspendsReadingAndAnswersAllPipelinedRequests` |
+| [`newPlatformMXBeanProxy` threw for the memory, HotSpot and logging beans](platform-bean-proxy-fails.md) | fixed | `BeanServerTest.createsProxyOfPlatformBean` |
 | [The platform `MBeanServer` found no bean](platform-bean-server-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Platform beans returned values of the host](platform-beans-leak-host.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Tests with real processes collide on ports](port-probe-fails-concurrent-bind.md) | fixed | `FreePortsTest.neverProbesPortThatAnotherLauncherReserved` |
@@ -279,6 +281,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `step`, a recovery could treat an uncommitted entry as committed](recovered-commit-passes-without-steps.md) | fixed | `LeadershipEndTest.rejectsARecoveredCommitThatNoLeaderMade` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
 | [A power loss during recovery tore both slots of the acknowledged index](recovery-tears-both-index-slots.md) | fixed | `LastBatchRecoveryTest.repeatsInterruptedIndexWriteInTheSameSlot` |
+| [Node A and a workload's reference instance erased each other's beans](reference-instance-replaces-bean-server.md) | fixed | `BeanServerTest.separatesIncarnationsWithEqualNodeId` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
