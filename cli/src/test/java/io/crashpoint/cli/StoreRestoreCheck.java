@@ -285,6 +285,20 @@ final class StoreRestoreCheck {
   }
 
   @Test
+  void rejectsCopyWithTruncatedSegments() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.killMembers(0);
+      store.runShell(
+          "cp -a store-0/postgres copy && truncate -s 8K copy/pg_wal/0* && "
+              + TestStore.locateScript("check-data-directory")
+              + " copy &>output; (($? == 3))");
+      assertThat(directory.resolve("output")).content().contains("ends before");
+    }
+  }
+
+  @Test
   void trustsCrashedServerWhoseOwnerChangedAfterCheckpoint() throws Exception {
     try (TestStore store = new TestStore(directory, 1)) {
       store.startMembers(0);
