@@ -11,6 +11,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
 | [A JVM that ends during its start leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
+| [All nodes share an unrelated field beside an enum's registry](enum-registry-shares-unrelated-field.md) | open | `EnumRegistryTest.failsToIsolateUnrelatedFieldBecauseOfOpenBug` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | `RealJvmComparisonTest.failsToReplayReadOfFreedBufferBecauseOfOpenBug` |
 | [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | open | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode` |
@@ -379,6 +380,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A trace that began at a snapshot was checked against no quorum or voter rule](trace-from-snapshot-skips-voter-rules.md) | fixed | `TraceStartTest` |
 | [A deleted trace file grows without a limit](trace-limit-ignored-after-file-removal.md) | fixed | `TraceFileTest.endsAtLimitAfterFileIsDeleted` |
 | [`replay --trace-output` deleted a foreign file](trace-output-deletes-foreign-file.md) | fixed | `ForeignTraceFileTest.keepsAFileWithoutALineFeed` |
+| [A store member with a truncated log segment never started](truncated-segment-prevents-clone.md) | fixed | `StoreRestoreCheck.rejectsCopyWithTruncatedSegments` |
 | [A trusted node became lost](trusted-majority-does-not-start.md) | fixed | `LostVoterTest.trustedCopiesOfDifferentAgesServe` |
 | [Two workers with full disks failed a campaign](two-full-disks-fail-campaign.md) | fixed | `WorkerFailureTest.keepsTaskForHealthyWorker`, `FleetTest.keepsTaskThatWorkerCannotSave` |
 | [Two old disks of five lost a write](two-rollbacks-lose-writes.md) | fixed | `LostVoterTest.twoRolledBackVotersOfFiveElectNoLeaderThatLacksCommittedEntry`, `RollbackSearchTest` |
