@@ -15,6 +15,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | `RealJvmComparisonTest.failsToReplayReadOfFreedBufferBecauseOfOpenBug` |
 | [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | open | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode` |
+| [A node that is restored with its trace from a live backup repeats an incarnation](live-backup-repeats-incarnation.md) | open | `TraceFileTest.failsToAdvanceIncarnationAfterLiveBackupBecauseOfOpenBug` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug` |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | open | `SignatureIT.twoBugsHaveTwoSignatures` |
@@ -369,6 +370,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep omitted second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | fixed | `SweepCompletenessTest.secondCrashReachesAWriteThatOnlyARestartedNodeMakesLater`, `DecidingCaseIT.mutantIsCaughtWithTheRightAnswers` |
 | [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
 | [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
+| [A sweep passed although it checked no recovery](sweep-without-any-recovery-passes.md) | fixed | `SweepTotalsTest.sweepWithOnlyRefusedStartsIsNoPass` |
 | [Another bug's finding clears a probe's deferred lost entry](symptom-clears-deferred-lost-entry.md) | fixed | `SearchLimitsIT.violationOfAnotherCrashClearsNoDeferredViolation` |
 | [Any I/O error excused an exception that said "resync failed"](sync-failed-substring-excuses-exception.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
 | [A wrapper from `Collections::synchronizedList` took the real monitor](synchronized-wrapper-by-method-reference.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |

@@ -71,9 +71,18 @@ final class SweepTotals {
                 + (missingNodes.isEmpty() ? "" : " for " + String.join(" or ", missingNodes)));
       }
     }
+    // An excused refusal to start decides a crash point only if the sweep has checked that node.
+    List<String> checkedNodes =
+        rows.values().stream()
+            .filter(row -> !row.histories().isEmpty() || row.violationCount() > 0)
+            .map(SweepTotals::formatNodeKey)
+            .distinct()
+            .toList();
     List<SweepRow> uncheckedRows =
         rows.values().stream()
-            .filter(row -> row.configurations().isEmpty() && row.violationCount() == 0)
+            .filter(row -> row.violationCount() == 0)
+            .filter(
+                row -> row.configurations().isEmpty() || !checkedNodes.contains(formatNodeKey(row)))
             .toList();
     if (!uncheckedRows.isEmpty()) {
       CallAddress first = uncheckedRows.get(0).address();
@@ -104,5 +113,9 @@ final class SweepTotals {
       missing.add("the leader");
     }
     return missing;
+  }
+
+  private static String formatNodeKey(SweepRow row) {
+    return row.address().node() + " " + row.profile();
   }
 }

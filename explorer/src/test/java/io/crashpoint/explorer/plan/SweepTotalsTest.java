@@ -105,6 +105,23 @@ class SweepTotalsTest {
   }
 
   @Test
+  void sweepWithOnlyRefusedStartsIsNoPass() {
+    String config =
+        """
+        seed: 2
+        sweep: {nodes: B, phase: install}
+        disk: {model: corrupt}
+        steps: [{elect: A}, {write: 4}, {isolate: B}, {damage_disk: B}, {wait: 1s}, {write: 20},
+          {change_voters: [A, B, D]}, {write: 4}, {snapshot: A}, {heal: B}, {catch_up: B}]
+        """;
+    RunExecutor executor = TestTargets.createExecutor(TestTargets.CORRECT, config);
+    CampaignTotals totals =
+        TestResults.runSearch(config, task -> executor.executeRun(task, new SearchState()));
+    assertThat(totals.getSweepRows()).isNotEmpty().allMatch(row -> row.histories().isEmpty());
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
   void namesACrashPointWithoutRecoveryOrViolation() {
     List<CorpusCandidate> candidates =
         List.of(CorpusCandidate.createRequired(createCrash(NODE_B, Phase.FOLLOWER), 0));

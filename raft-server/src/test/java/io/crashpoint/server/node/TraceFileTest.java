@@ -93,6 +93,42 @@ class TraceFileTest {
         .containsExactly(new Event.Committed(0), new Event.Committed(1), new Event.Committed(2));
   }
 
+  /** Expected failure: journal/bugs/live-backup-repeats-incarnation.md. */
+  @Test
+  void failsToAdvanceIncarnationAfterLiveBackupBecauseOfOpenBug() throws IOException {
+    Path storedFile = Incarnation.getPositionFile(nodeDirectory);
+    Path tracedFile = traceDirectory.resolve("A.incarnation");
+    int firstNumber = recordStart(Event.DiskOrigin.RETAINED, 0);
+    byte[] storedBackup = Files.readAllBytes(storedFile);
+    openFile(1000)
+        .saveEvents(
+            nodeDirectory, firstNumber, List.of(new NumberedEvent(1, new Event.Committed(1))));
+    byte[] tracedBackup = Files.readAllBytes(tracedFile);
+    int secondNumber = recordStart(Event.DiskOrigin.RETAINED, 60);
+    assertThat(secondNumber).isGreaterThan(firstNumber);
+    Files.write(storedFile, storedBackup);
+    Files.write(tracedFile, tracedBackup);
+
+    int restoredNumber = recordStart(Event.DiskOrigin.ROLLED_BACK, 120);
+
+    assertThatThrownBy(() -> assertThat(restoredNumber).isGreaterThan(secondNumber))
+        .hasMessageContaining("greater than");
+  }
+
+  private int recordStart(Event.DiskOrigin origin, int elapsedSeconds) throws IOException {
+    TraceFile file = openFile(1000);
+    int number =
+        Incarnation.countStart(
+                nodeDirectory,
+                file.getInitialPosition(),
+                origin,
+                Instant.parse("2027-01-01T00:00:00Z").plusSeconds(elapsedSeconds))
+            .number();
+    file.saveEvents(nodeDirectory, number, List.of(new NumberedEvent(0, new Event.Committed(0))));
+    Files.writeString(nodeDirectory.resolve("hard-state"), "");
+    return number;
+  }
+
   private Event.DiskOrigin findOrigin() throws IOException {
     Files.writeString(nodeDirectory.resolve("hard-state"), "");
     return Incarnation.countStart(
