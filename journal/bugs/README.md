@@ -347,6 +347,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A cut emoji in a log line removed a finding](split-surrogate-in-log-drops-finding.md) | fixed | `FleetTaskRunnerIT.anOutputWithAnUnpairedSurrogateIsEncoded` |
 | [One failed statement stopped a SQLite ledger for good](sqlite-failure-skips-rollback.md) | fixed | `LedgerFileTest.rollsBackAfterFailedQuery` |
 | [`ledger.db` lacked finished campaigns after an orderly stop](sqlite-ledger-file-incomplete-after-stop.md) | fixed | `LedgerFileTest.keepsEveryCommitInOneFile`, `PostgresLedgerCheck.restoresDump` |
+| [A killed JVM's attach socket failed the check for real writes](stale-attach-socket-fails-write-check.md) | fixed | `.ci/real-writes` |
 | [An old jar in `dependencies/` replaced the new one](stale-dependency-hides-new-one.md) | fixed | `TargetBundleTest.rejectsTwoVersionsOfADependencyUnlessTheBuildIsSaved` |
 | [A lost voter's refusal counted as support](stale-echo-loses-committed-write.md) | fixed | `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `abstentionOfMinorVersion1IsNotCounted`, `RollbackSearchTest` |
 | [An old jar in a bundle replaced the new build](stale-jar-in-bundle-hides-new-build.md) | fixed | `TargetBundleTest.rejectsStaleJarInBundle` |
