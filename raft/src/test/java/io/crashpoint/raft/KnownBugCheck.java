@@ -4,11 +4,8 @@ import static io.crashpoint.raft.TestCluster.isWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,34 +59,6 @@ class KnownBugCheck {
       cluster.startNode(B);
 
       assertNoLeaderIsElected(cluster);
-    }
-  }
-
-  @Test
-  void shortenedLastBatchWithDamageToItsSlotStopsTheNode() throws IOException {
-    try (TestCluster cluster =
-        TestCluster.startServing(directory, LastBatchRecoveryTest.SETTINGS, 1, 1)) {
-      Path segment = cluster.getDirectory(A).resolve("log/0000000000000000001.log");
-      Path indexFile = cluster.getDirectory(A).resolve("acknowledged-index");
-      long initialBytes = Files.size(segment);
-      // The commands that arrive during the first write share the last batch.
-      var proposals =
-          Stream.generate(() -> cluster.getNode(A).proposeCommand(new byte[] {'b'}))
-              .limit(3)
-              .toList();
-      proposals.forEach(cluster::awaitResult);
-      cluster.stopNode(A);
-      byte[] content = Files.readAllBytes(segment);
-      int recordBytes = (int) (content.length - initialBytes) / proposals.size();
-      Files.write(segment, Arrays.copyOf(content, content.length - recordBytes));
-      ByteBuffer slots = ByteBuffer.wrap(Files.readAllBytes(indexFile));
-      int firstOffset = 2 * Integer.BYTES;
-      int secondOffset = firstOffset + LastBatchRecoveryTest.SECOND_SLOT_OFFSET;
-      TestFiles.flipBit(
-          indexFile,
-          slots.getLong(firstOffset) > slots.getLong(secondOffset) ? firstOffset : secondOffset);
-
-      assertThat(cluster.startNode(A).failure).as("node without the committed entry").isNotNull();
     }
   }
 

@@ -20,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>The index is raised in place, in alternating slots, and only while the log has no unsynced
- * record. So a crash tears one slot or the log, and never more. An index that the other slot holds
- * is not written, so the log always extends beyond the slot that a crash left intact.
+ * record. So a crash tears one slot or the log, and never more. The index that is written in place
+ * is always the first end of a batch after the other slot's index. So if one slot is unreadable, a
+ * log that ends with a complete batch beyond the other slot lacks nothing, and no crash leaves any
+ * other log.
  *
  * <p>A file of version 1 has one slot. The first save replaces it.
  */
@@ -90,6 +92,10 @@ final class AcknowledgedIndexFile {
     return intactIndex;
   }
 
+  boolean isInBothSlots(long index) {
+    return slotsEqual && intactIndex == index;
+  }
+
   private long decodeSlot(byte[] fileBytes, int offset, int version)
       throws CorruptStorageException {
     byte[] bytes = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
@@ -110,7 +116,7 @@ final class AcknowledgedIndexFile {
   void saveIndex(long index) throws IOException {
     if (!writableInPlace || intactIndex < 0 || index < intactIndex) {
       replaceIndex(index);
-    } else if (index > intactIndex || !slotsEqual) {
+    } else if (!isInBothSlots(index)) {
       if (nextSlotNewest && index > intactIndex) {
         // The log grew after the newest slot's sync. The other slot may hold an unsynced write.
         nextSlotOffset = BLOCK_BYTES - nextSlotOffset;

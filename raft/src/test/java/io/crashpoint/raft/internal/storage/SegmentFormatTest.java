@@ -92,7 +92,7 @@ class SegmentFormatTest {
       }
       ByteBuffer batch = ByteBuffer.allocate(1024);
       SegmentFormat.putRecords(
-          batch, entries.subList(syncedEntryCount, entries.size()), batchOffset);
+          batch, entries.subList(syncedEntryCount, entries.size()), batchOffset, entries.size());
       file.put(batch.flip());
     }
     return new Sample(
