@@ -29,7 +29,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
-| [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | open | `known-bugs/shortened-log-with-damaged-index-is-accepted/repro` |
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
@@ -324,6 +323,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
 | [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExcuseTest.onlyItsRemainderEndsTheExcuseOfAShortWrite` |
+| [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | fixed | `DamagedSlotRecoveryTest` |
 | [Connections that send nothing use up the file descriptors](silent-connections-bypass-limit.md) | fixed | `NodeListenerTest` |
 | [A slow install of a one-chunk snapshot repeats while writes continue](single-chunk-install-repeats-forever.md) | fixed | `BacklogTest.followerCatchesUpIfBacklogFillsDuringFirstChunk` |
 | [One dropped event excused a node's next election](single-gap-excuses-next-election.md) | fixed | `UnorderedQuorumTest.boundsHiddenVotesByTheGapLength` |
