@@ -13,7 +13,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class EnumRegistryTest {
   @ParameterizedTest
-  @ValueSource(strings = {"readViewOfLocalVariable", "readViewOfAssignment", "readBackingField"})
+  @ValueSource(
+      strings = {
+        "readViewOfLocalVariable",
+        "readViewOfAssignment",
+        "readBackingField",
+        "addToUnrelatedField",
+        "addBesideViewAndFactory"
+      })
   void readsAliasOfRegistryLikeRealJvm(String methodName, @TempDir Path home) throws Exception {
     Object expected = RegistryLibrary.class.getMethod(methodName).invoke(null);
     try (LoadedTarget target =
@@ -25,15 +32,15 @@ class EnumRegistryTest {
     }
   }
 
-  /** Expected failure: journal/bugs/enum-registry-shares-unrelated-field.md. */
   @Test
-  void failsToIsolateUnrelatedFieldBecauseOfOpenBug(@TempDir Path home) throws Exception {
-    String methodName = "RegistryLibrary.addToUnrelatedField";
+  void reportsEscapeIfHelperOfInitializerUsesRegistry(@TempDir Path home) throws Exception {
     try (LoadedTarget target =
         LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
-      assertThat(new FixtureNode(1).callMethod(target, methodName)).isEqualTo(true);
-      Boolean added = (Boolean) new FixtureNode(2).callMethod(target, methodName);
-      assertThatThrownBy(() -> assertThat(added).isTrue()).hasMessageContaining("was false");
+      for (int seed = 1; seed <= 2; seed++) {
+        FixtureNode node = new FixtureNode(seed);
+        assertThatThrownBy(() -> node.callMethod(target, "RegistryLibrary.addBesideHelper"))
+            .hasMessageContainingAll("HelperFormat$Registry", "[FORMATS]", "sharedClasses");
+      }
     }
   }
 }

@@ -1,16 +1,17 @@
 package io.crashpoint.sandbox.classes;
 
+import io.crashpoint.sandbox.runtime.Escapes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -18,7 +19,6 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
-import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -40,102 +40,90 @@ public final class EnumRegistries {
   }
 
   /**
-   * Returns those of the static fields {@code mutableFieldNames} that all nodes share, because
-   * {@code nested} is nested in an enum whose initialization accesses them.
+   * The static fields that all nodes share.
+   *
+   * @param isUsedByHelper whether a method that the static initializer calls accesses one of them,
+   *     so that no node can repeat that initializer
    */
-  public static Set<String> findSharedFields(
-      ClassNode nested, List<String> mutableFieldNames, ClassFiles classFiles) {
+  public record SharedFields(Set<String> names, boolean isUsedByHelper) {
+    public static final SharedFields NONE = new SharedFields(Set.of(), false);
+  }
+
+  /**
+   * Returns those of the static fields {@code mutableFieldNames} that all nodes share, because
+   * {@code nested} is nested in an enum whose initialization accesses them or their aliases.
+   */
+  public static SharedFields findSharedFields(
+      ClassNode nested,
+      List<String> mutableFieldNames,
+      ClassFiles classFiles,
+      Predicate<String> isImmutableType) {
     ClassReader reader = classFiles.readOutline(getOuterName(nested.name));
     if (reader == null || (reader.getAccess() & Opcodes.ACC_ENUM) == 0) {
-      return Set.of();
+      return SharedFields.NONE;
     }
     ClassNode outer = new ClassNode();
     reader.accept(outer, 0);
-    Set<String> sharedNames =
+    Set<String> accessedNames =
         listAccesses(createInitializerCall(outer), outer, nested).stream()
             .map(access -> access.name)
-            .filter(mutableFieldNames::contains)
-            .collect(Collectors.toCollection(HashSet::new));
-    List<String> aliasedNames =
-        listAccesses(createInitializerCall(nested), outer, nested).stream()
-            .filter(access -> mutableFieldNames.contains(access.name))
-            .filter(
-                access ->
-                    access.getOpcode() == Opcodes.GETSTATIC
-                        || mayStoreAlias(access, mutableFieldNames, outer, nested))
-            .map(access -> access.name)
-            .toList();
-    if (!Collections.disjoint(sharedNames, aliasedNames)) {
-      sharedNames.addAll(aliasedNames);
-    }
-    // Any other field may then be a view of a shared one.
-    boolean isReadByInitializer =
-        listAccesses(createInitializerCall(nested), outer, nested).stream()
-            .anyMatch(
-                access ->
-                    access.getOpcode() == Opcodes.GETSTATIC && sharedNames.contains(access.name));
-    return isReadByInitializer ? Set.copyOf(mutableFieldNames) : sharedNames;
+            .collect(Collectors.toSet());
+    Set<String> sharedNames =
+        new FieldAliases(nested.name, indexMethods(outer, nested), isImmutableType)
+            .findAliases(accessedNames).stream()
+                .filter(mutableFieldNames::contains)
+                .collect(Collectors.toSet());
+    boolean isUsedByHelper =
+        nested.methods.stream()
+            .filter(method -> method.name.equals("<clinit>"))
+            .flatMap(method -> Stream.of(method.instructions.toArray()))
+            .filter(instruction -> !(instruction instanceof FieldInsnNode))
+            .flatMap(instruction -> listAccesses(instruction, outer, nested).stream())
+            .anyMatch(access -> sharedNames.contains(access.name));
+    return new SharedFields(sharedNames, isUsedByHelper);
   }
 
   /**
-   * Removes the stores to {@code sharedFieldNames} from the static initializer of {@code nested},
-   * which each node runs. Returns an unchanged copy that runs once, or null without an initializer.
+   * Returns a copy of the static {@code initializer} of {@code className}, which runs once. Each
+   * node runs the original, or reports an escape if that would access {@code sharedFields}.
    */
-  public static @Nullable MethodNode splitInitializer(
-      ClassNode nested, Set<String> sharedFieldNames) {
-    for (MethodNode method : nested.methods) {
-      if (method.name.equals("<clinit>")) {
-        MethodNode copy = new MethodNode(method.access, method.name, method.desc, null, null);
-        method.accept(copy);
-        for (AbstractInsnNode instruction : method.instructions.toArray()) {
-          if (instruction instanceof FieldInsnNode store
-              && store.getOpcode() == Opcodes.PUTSTATIC
-              && store.owner.equals(nested.name)
-              && sharedFieldNames.contains(store.name)) {
-            boolean isWide = Type.getType(store.desc).getSize() == 2;
-            method.instructions.set(store, new InsnNode(isWide ? Opcodes.POP2 : Opcodes.POP));
-          }
-        }
-        return copy;
+  public static MethodNode splitInitializer(
+      String className, MethodNode initializer, SharedFields sharedFields) {
+    MethodNode copy =
+        new MethodNode(initializer.access, initializer.name, initializer.desc, null, null);
+    initializer.accept(copy);
+    // A node's initializer gets its own copies of the shared fields, which no other method uses.
+    for (AbstractInsnNode instruction : initializer.instructions.toArray()) {
+      if (instruction instanceof FieldInsnNode access
+          && access.owner.equals(className)
+          && sharedFields.names().contains(access.name)) {
+        HolderAccesses.redirectToHolder(initializer.instructions, access, className);
       }
     }
-    return null;
-  }
-
-  /**
-   * Returns whether the value of {@code store} has a second use, or its statement uses a local
-   * reference or one of {@code mutableFieldNames}.
-   */
-  private static boolean mayStoreAlias(
-      FieldInsnNode store, List<String> mutableFieldNames, ClassNode outer, ClassNode nested) {
-    for (AbstractInsnNode instruction = store.getPrevious();
-        instruction != null && !isStatementEnd(instruction);
-        instruction = instruction.getPrevious()) {
-      if (instruction.getOpcode() == Opcodes.ALOAD
-          || instruction.getOpcode() == Opcodes.ASTORE
-          || listAccesses(instruction, outer, nested).stream()
-              .anyMatch(access -> mutableFieldNames.contains(access.name))) {
-        return true;
-      }
+    if (sharedFields.isUsedByHelper()) {
+      MethodNode escape = new MethodNode(Opcodes.ASM9);
+      escape.visitLdcInsn(
+          ("the initializer of %s calls a method that uses %s, which all nodes share with the enum;"
+                  + " move its other static fields to another class, or list it in sharedClasses if they never change")
+              .formatted(className.replace('/', '.'), new TreeSet<>(sharedFields.names())));
+      escape.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          Type.getInternalName(Escapes.class),
+          "reportEscape",
+          "(Ljava/lang/String;)V",
+          false);
+      initializer.instructions.insert(escape.instructions);
     }
-    return followsDup(store);
+    return copy;
   }
 
-  private static boolean isStatementEnd(AbstractInsnNode instruction) {
-    return switch (instruction.getOpcode()) {
-      case Opcodes.PUTSTATIC, Opcodes.ASTORE -> !followsDup(instruction);
-      // DUP, requireNonNull and POP check the receiver of a method reference.
-      case Opcodes.POP -> !followsDup(instruction.getPrevious());
-      default ->
-          instruction instanceof MethodInsnNode call
-              && call.desc.endsWith(")V")
-              && !call.name.equals("<init>");
-    };
-  }
-
-  private static boolean followsDup(AbstractInsnNode instruction) {
-    AbstractInsnNode previous = instruction.getPrevious();
-    return previous != null && previous.getOpcode() == Opcodes.DUP;
+  private static Map<String, MethodNode> indexMethods(ClassNode outer, ClassNode nested) {
+    Map<String, MethodNode> methods = new HashMap<>();
+    for (ClassNode owner : List.of(outer, nested)) {
+      owner.methods.forEach(
+          method -> methods.put(owner.name + '.' + method.name + method.desc, method));
+    }
+    return methods;
   }
 
   private static MethodInsnNode createInitializerCall(ClassNode owner) {
@@ -145,11 +133,7 @@ public final class EnumRegistries {
   /** Returns the accesses to fields of {@code nested} that {@code rootInstruction} reaches. */
   private static List<FieldInsnNode> listAccesses(
       AbstractInsnNode rootInstruction, ClassNode outer, ClassNode nested) {
-    Map<String, MethodNode> unvisitedMethods = new HashMap<>();
-    for (ClassNode owner : List.of(outer, nested)) {
-      owner.methods.forEach(
-          method -> unvisitedMethods.put(owner.name + '.' + method.name + method.desc, method));
-    }
+    Map<String, MethodNode> unvisitedMethods = indexMethods(outer, nested);
     List<FieldInsnNode> accesses = new ArrayList<>();
     Queue<AbstractInsnNode> instructions = new ArrayDeque<>();
     instructions.add(rootInstruction);
