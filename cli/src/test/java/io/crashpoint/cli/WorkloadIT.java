@@ -62,14 +62,23 @@ class WorkloadIT {
     assertThat(checkApplyExpression(expression)).contains("violation[wrong-workload-state]");
   }
 
-  @Test
-  void reportsApplyThatDependsOnIdentityHashCode() throws Exception {
-    String output = checkApplyExpression("command.hashCode()");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "command.hashCode()",
+        "new Key(Month.MAY).hash % 2",
+        "NAMES.iterator().next().length()"
+      })
+  void reportsApplyThatDependsOnIdentityHashCode(String expression) throws Exception {
+    assertThat(checkApplyExpression(expression))
+        .contains("violation[wrong-workload-state]", "has digest");
+  }
 
-    ExpectedFailure.expectFailure(
-        "identity-hash-is-equal-on-all-nodes",
-        "to contain",
-        () -> assertThat(output).contains("violation[wrong-workload-state]"));
+  @Test
+  void passesApplyThatLooksUpIdentityHashCodeInStaticTable() throws Exception {
+    assertThat(checkApplyExpression("VALUES.get(new Key(Month.MAY))"))
+        .contains("pass: 0 findings")
+        .doesNotContain("violation[");
   }
 
   /** Returns the output of a campaign whose workload adds {@code expression} to its state. */
@@ -83,8 +92,12 @@ class WorkloadIT {
             """
             import io.crashpoint.target.workload.*;
             import java.io.*;
+            import java.time.Month;
             import java.util.*;
             public class HashWorkload implements Workload, WorkloadState {
+              record Key(Month month, int hash) { Key(Month month) { this(month, month.hashCode()); } }
+              static final Map<Key, Integer> VALUES = new HashMap<>(Map.of(new Key(Month.MAY), 1));
+              static final Set<String> NAMES = Set.of("a", "bc");
               long appliedIndex, digest;
               public byte[] createCommand(java.util.random.RandomGenerator random, int size) { return new byte[1]; }
               public WorkloadState openState(java.nio.file.Path directory) { return new HashWorkload(); }

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.ordering;
 
+import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.trace.Digests;
 import java.util.Map;
@@ -12,14 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyHasher {
   private final long seed;
+  private final long salt;
 
   /** The keys that have no name to hash, each with its number. Their equality is identity. */
   private @Nullable Map<Object, Integer> keyNumbers;
 
   private int keyCount;
 
-  private KeyHasher(long seed) {
+  private KeyHasher(long seed, long salt) {
     this.seed = seed;
+    this.salt = salt;
   }
 
   /**
@@ -31,7 +34,8 @@ public final class KeyHasher {
   }
 
   public static KeyHasher createHasher() {
-    return new KeyHasher(Sandbox.getCurrent().getRunState().takeHashSeed());
+    RunState state = Sandbox.getCurrent().getRunState();
+    return new KeyHasher(state.takeHashSeed(), state.getHashSalt());
   }
 
   /**
@@ -44,12 +48,19 @@ public final class KeyHasher {
       return key;
     }
     boolean isNamed = key instanceof Enum || key instanceof Class;
-    return (int)
-        hasher.drawNumber(isNamed ? HashCodes.identityHashCode(key) : hasher.numberKey(key));
+    return (int) hasher.drawNumber(isNamed ? HashCodes.hashName(key) : hasher.numberKey(key));
   }
 
   long drawNumber(long index) {
-    return Digests.combine(seed, index);
+    return Digests.combine(seed + salt, index);
+  }
+
+  boolean isSalted() {
+    return salt != 0;
+  }
+
+  KeyHasher removeSalt() {
+    return new KeyHasher(seed, 0);
   }
 
   private synchronized int numberKey(Object key) {

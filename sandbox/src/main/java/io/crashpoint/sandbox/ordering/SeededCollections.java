@@ -3,6 +3,7 @@ package io.crashpoint.sandbox.ordering;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.StaticInitializers;
 import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
@@ -164,6 +165,12 @@ public final class SeededCollections {
   }
 
   private static List<Object> orderKeys(Object[] keys, KeyHasher hasher) {
+    if (hasher.isSalted() && StaticInitializers.isRunning()) {
+      // This order is drawn only once, so it must not equal the unsalted one by chance.
+      List<Object> order = orderKeys(keys, hasher.removeSalt());
+      Collections.reverse(order);
+      return order;
+    }
     @Nullable Object[] table = new Object[2 * keys.length];
     for (Object key : keys) {
       int slot =

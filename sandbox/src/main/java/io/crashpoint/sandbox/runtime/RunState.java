@@ -4,10 +4,13 @@ import io.crashpoint.trace.Digests;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The counters of one run, one probe or one static initializer. */
 public final class RunState {
+  private static final long HASH_SALT = 0x5DEECE66DL;
+
   final JdkGlobals globals = new JdkGlobals();
 
   private final long seed;
@@ -21,7 +24,7 @@ public final class RunState {
   private final Map<Class<?>, Object> singletons = new HashMap<>();
   private long temporaryNameCount;
   private long offeredHashSeed;
-  private long hashSalt;
+  long hashSalt;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
   @Nullable Object suspendedState;
@@ -51,18 +54,32 @@ public final class RunState {
   /** Returns a non-zero hash code for the next instance of {@code className} that needs one. */
   public int createHashCode(String className, boolean isSeeded) {
     int count = hashedObjectCounts.merge(className, 1, Integer::sum);
-    return (int) Digests.combine(Digests.combine(isSeeded ? seed : 0, className.hashCode()), count)
-        | 1 << 30;
+    long classSeed = Digests.combine((isSeeded ? seed : 0) + hashSalt, className.hashCode());
+    return (int) Digests.combine(classSeed, count) | 1 << 30;
   }
 
   /** Makes the next {@link #takeHashSeed} return the seed of this run. */
   public void offerHashSeed() {
-    offeredHashSeed = seed + hashSalt;
+    offeredHashSeed = seed;
   }
 
-  /** Gives later collections the orders of another process, unless {@code salt} is 0. */
-  public void setHashSalt(long salt) {
-    hashSalt = salt;
+  /** Returns 0, or what makes the identity hash codes and orders those of another process. */
+  public long getHashSalt() {
+    return hashSalt;
+  }
+
+  /**
+   * Returns the result of {@code action}, which gets the identity hash codes and the orders of
+   * another process. Static fields keep hash codes, so a class loader's code must run either always
+   * or never in such an action.
+   */
+  public <T> T callWithHashSalt(Supplier<T> action) {
+    hashSalt = HASH_SALT;
+    try {
+      return action.get();
+    } finally {
+      hashSalt = 0;
+    }
   }
 
   /** Returns the offered seed once, and otherwise 0. */

@@ -17,6 +17,7 @@ public final class StaticInitializers {
     RUNNING_COUNT.incrementAndGet();
     Sandbox sandbox = Sandbox.getCurrent();
     RunState state = new RunState(className.hashCode());
+    state.hashSalt = sandbox.getRunState().hashSalt;
     state.suspendedState = sandbox.saveRunState();
     state.globals.callerGlobals = JdkGlobals.getCurrent();
     sandbox.suspendTask(state);

@@ -1,7 +1,6 @@
 package io.crashpoint.simulator.workload;
 
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -16,16 +15,15 @@ import io.crashpoint.target.workload.WorkloadDriver.StateReached;
 import io.crashpoint.trace.Event;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compares each node's workload state with a replay: one more instance of that state, on a disk
- * without faults, which applies each committed command once and never restores a snapshot.
+ * without faults, which applies each committed command once and never restores a snapshot. Like a
+ * real replica, it has its own classes, identity hash codes and orders of hashed collections.
  */
 public final class ReplayCheck implements IncarnationHost {
-  /** Real replicas iterate {@code Set.of} and keys with identity hash codes in different orders. */
-  private static final long HASH_SALT = 0x5DEECE66DL;
-
   private final Cluster cluster;
   private final RunContext replayContext;
   private final Incarnation replay;
@@ -36,10 +34,10 @@ public final class ReplayCheck implements IncarnationHost {
   /** Starts to check the nodes of {@code cluster}, whose target must have a workload. */
   public ReplayCheck(RunContext context, Cluster cluster) {
     this.cluster = cluster;
-    replayContext = context.withNewQueue();
+    replayContext =
+        context.withNewQueue().withDeployment(context.target().getSaltedCopy(), context.scenario());
     replay = new Incarnation(replayContext, this, 0, 0, DiskImage.EMPTY);
-    replay.startWorkload();
-    waitForReplay();
+    runInReplay(replay::startWorkload);
     // An observation is made inside a node's task, and the replay needs a task of its own.
     cluster.setWorkloadListener(
         (node, observation) ->
@@ -52,17 +50,24 @@ public final class ReplayCheck implements IncarnationHost {
   }
 
   /** The replay has its own virtual time, so the cluster does not run meanwhile. */
-  private void waitForReplay() {
-    RunState runState = Sandbox.getCurrent().getRunState();
-    runState.setHashSalt(HASH_SALT);
+  private void runInReplay(Runnable submission) {
+    BooleanSupplier isFinished =
+        () -> digestsByIndex.containsKey(replayedIndex) || replayFailure != null;
+    long timeoutMicros = replayContext.getLivenessBoundMicros();
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(replayContext.target().getClassLoader());
     try {
-      replayContext
-          .queue()
-          .runUntil(
-              () -> digestsByIndex.containsKey(replayedIndex) || replayFailure != null,
-              replayContext.getLivenessBoundMicros());
+      Sandbox.getCurrent()
+          .getRunState()
+          .callWithHashSalt(
+              () -> {
+                // An idle executor starts its task at once.
+                submission.run();
+                return replayContext.queue().runUntil(isFinished, timeoutMicros);
+              });
     } finally {
-      runState.setHashSalt(0);
+      thread.setContextClassLoader(previousLoader);
     }
   }
 
@@ -71,8 +76,7 @@ public final class ReplayCheck implements IncarnationHost {
       checkState(node, state);
     } else if (observation instanceof CommandGiven given && given.index() > replayedIndex) {
       replayedIndex = given.index();
-      replay.applyToWorkload(given.index(), given.command());
-      waitForReplay();
+      runInReplay(() -> replay.applyToWorkload(given.index(), given.command()));
     }
   }
 
