@@ -4,7 +4,15 @@ package io.crashpoint.explorer;
 public final class BlockedRunException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
-  BlockedRunException(String message) {
+  private final boolean isInInitializer;
+
+  BlockedRunException(String message, boolean isInInitializer) {
     super(message);
+    this.isInInitializer = isInInitializer;
+  }
+
+  /** Returns whether the run is in a static initializer, for which later runs would wait. */
+  public boolean isInInitializer() {
+    return isInInitializer;
   }
 }

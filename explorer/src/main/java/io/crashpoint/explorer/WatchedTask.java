@@ -19,6 +19,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +77,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
     threads.execute(watched);
     try {
       if (!watched.waitWhile(() -> !overdue.getAsBoolean() || watched.isBlocked())) {
-        throw new BlockedRunException(watched.describeProblem("outlasted the time limit"));
+        throw watched.createException("outlasted the time limit");
       }
       return watched.get();
     } catch (InterruptedException exception) {
@@ -157,15 +158,13 @@ public final class WatchedTask<T> extends FutureTask<T> {
     }
     blockedSampleCount = isBlocked() ? blockedSampleCount + 1 : 0;
     if (blockedSampleCount >= BLOCKED_TIMEOUT.dividedBy(SAMPLE_INTERVAL)) {
-      throw new BlockedRunException(
-          describeProblem(
-              "is blocked: it has waited "
-                  + BLOCKED_TIMEOUT.toSeconds()
-                  + " seconds for another thread, but all nodes run on one thread"));
+      throw createException(
+          "is blocked: it has waited "
+              + BLOCKED_TIMEOUT.toSeconds()
+              + " seconds for another thread, but all nodes run on one thread");
     }
     if (++sampleCount >= RUN_TIMEOUT.dividedBy(SAMPLE_INTERVAL)) {
-      throw new BlockedRunException(
-          describeProblem("did not end within " + RUN_TIMEOUT.toMinutes() + " minutes"));
+      throw createException("did not end within " + RUN_TIMEOUT.toMinutes() + " minutes");
     }
   }
 
@@ -205,12 +204,22 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   /** Returns a message with the description, {@code problem} and the stack of the started task. */
   public String describeProblem(String problem) {
-    Thread own = Objects.requireNonNull(thread);
-    return Arrays.stream(
-            Objects.requireNonNullElse(SimulationThreads.findExecutingThread(own), own)
-                .getStackTrace())
+    return streamFrames()
         .limit(MAX_FRAME_COUNT)
         .map(frame -> "\n\tat " + frame)
         .collect(Collectors.joining("", description.get() + " " + problem, ""));
+  }
+
+  private BlockedRunException createException(String problem) {
+    return new BlockedRunException(
+        describeProblem(problem),
+        streamFrames().anyMatch(frame -> frame.getMethodName().equals("<clinit>")));
+  }
+
+  private Stream<StackTraceElement> streamFrames() {
+    Thread own = Objects.requireNonNull(thread);
+    return Arrays.stream(
+        Objects.requireNonNullElse(SimulationThreads.findExecutingThread(own), own)
+            .getStackTrace());
   }
 }

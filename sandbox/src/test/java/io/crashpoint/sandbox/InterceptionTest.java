@@ -211,7 +211,20 @@ class InterceptionTest {
     assertThat(sandbox.isBudgetExceeded()).isFalse();
   }
 
-  /** Expects the failure of the assertion; see journal/bugs/loop-outside-library-ends-search.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"fill", "fillRange", "arraycopy", "clone", "allocate", "checksum"})
+  void chargesCopiesBySize(String operation) {
+    assertThatThrownBy(() -> callMethod("LoopLibrary.repeatCopy", operation))
+        .isInstanceOf(LoopBudgetError.class);
+  }
+
+  @Test
+  void chargesOnlyCopiedPartOfArray() throws Throwable {
+    callMethod("LoopLibrary.repeatCopy", "partialCopy");
+    assertThat(sandbox.isBudgetExceeded()).isFalse();
+  }
+
+  /** Expects the failure of the assertion; see journal/bugs/computation-escapes-work-budget.md. */
   @Test
   void failsToChargeLoopInJdkBecauseOfOpenBug() throws Throwable {
     callMethod("LoopLibrary.sumNumbersInJdk");

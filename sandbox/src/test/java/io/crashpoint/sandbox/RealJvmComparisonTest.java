@@ -180,7 +180,7 @@ class RealJvmComparisonTest {
         "iterateLockedStack",
         "copyTruncatedMapping",
         "recurseOnLargeStack",
-        "advanceLoopInCallee"
+        "advanceLoopInSynchronizingCallee"
       })
   void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
       throws Exception {

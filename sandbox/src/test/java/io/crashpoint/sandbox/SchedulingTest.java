@@ -30,7 +30,7 @@ class SchedulingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"buffer", "long", "int", "iterator", "clock"})
+  @ValueSource(strings = {"buffer", "long", "int", "iterator", "clock", "callee"})
   void finiteLoopTakesLittleVirtualTime(String shape) {
     assertThat((long) runProgram("measureLoop", shape)).isLessThan(50);
   }

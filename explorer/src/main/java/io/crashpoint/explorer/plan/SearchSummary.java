@@ -26,7 +26,7 @@ public record SearchSummary(
     STOPPED,
     /** A run had a finding at which the campaign stops. */
     FINDING,
-    /** A run did not end, and its thread cannot be reclaimed. */
+    /** A run did not end, and the search cannot continue beside its thread. */
     BLOCKED
   }
 

@@ -60,16 +60,26 @@ class SearchTaskRunnerTest {
   }
 
   @Test
-  void aBlockedRunIsAnErrorWithItsSeedAndStackAndEndsTheSearch() {
+  void aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun() {
     CampaignTotals totals = runSearch(neverCompleted::join);
 
     assertThat(totals.getVerdict()).isEqualTo(Verdict.ERROR);
-    assertThat(totals.getCompletedCount()).isEqualTo(4);
+    assertThat(totals.getRunCount(Verdict.PASS)).isEqualTo(999);
     assertThat(totals.getUndecidedExamples().get(0).message())
         .contains(
             totals.getUndecidedExamples().get(0).seed() + " is blocked",
             "CompletableFuture.join",
             "SearchTaskRunnerTest");
+  }
+
+  @Test
+  void endsSearchAtFourthBlockedRun() {
+    CampaignTotals totals =
+        TestResults.createRunner(
+                ConfigReader.parse("test", "runs: 1000"), run -> neverCompleted.join())
+            .runSearch(new SearchTaskRunner.Host() {});
+
+    assertThat(totals.getRunCount(Verdict.ERROR)).isEqualTo(4);
   }
 
   @Test

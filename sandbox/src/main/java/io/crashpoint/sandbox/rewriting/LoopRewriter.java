@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.classes.CopyCosts;
 import io.crashpoint.sandbox.classes.LoopShapes;
 import io.crashpoint.sandbox.concurrent.SimulatedThread;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
@@ -42,6 +43,7 @@ final class LoopRewriter extends ClassVisitor {
       @Override
       public void visitEnd() {
         insertCounter(this);
+        CopyCosts.insertCharges(this);
         accept(next);
       }
     };

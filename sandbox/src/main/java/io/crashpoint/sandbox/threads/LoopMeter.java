@@ -28,14 +28,24 @@ final class LoopMeter {
   private long computationEndCost;
   private long suspendedMicros;
 
+  /**
+   * Whether the thread has done, in this slice, anything that can observe another thread or time.
+   */
+  private boolean hasPolled;
+
   /** The parameters are those of {@link NodeProcess#chargeLoop}. */
   void addIterations(int iterations, int iterationCost, boolean isAdvancing) {
     long cost = (long) iterations * Math.abs(iterationCost);
     sliceCost += iterationCost < 0 ? iterations / COUNTED_ITERATIONS_PER_UNIT : cost;
     totalCost += cost;
-    if (isAdvancing) {
+    // A loop that makes calls and polls nothing probably advances in one of them.
+    if (isAdvancing || (iterationCost > 1 && sliceCost > COST_PER_SLICE && !hasPolled)) {
       computationEndCost = Math.min(MAX_COMPUTATION_COST, totalCost + MAX_COST_BETWEEN_BATCHES);
     }
+  }
+
+  void notePoll() {
+    hasPolled = true;
   }
 
   boolean isSliceExhausted() {
@@ -50,6 +60,7 @@ final class LoopMeter {
   /** Charges the microsecond that a real yield takes. Returns whether it suspends the thread. */
   boolean chargeYield() {
     totalCost += COST_PER_MICRO;
+    notePoll();
     return !isSlowerThanProcessor();
   }
 
@@ -63,6 +74,7 @@ final class LoopMeter {
     suspendedMicros += delayMicros;
     sliceCost = 0;
     sliceStartCost = totalCost;
+    hasPolled = false;
     return delayMicros;
   }
 
@@ -71,6 +83,7 @@ final class LoopMeter {
     totalCost = 0;
     sliceStartCost = 0;
     computationEndCost = 0;
+    hasPolled = false;
     suspendedMicros = 0;
   }
 

@@ -37,6 +37,7 @@ public final class Monitors {
   }
 
   public void enterMonitor(Object object) {
+    scheduler.notePoll();
     Monitor monitor = findMonitor(object);
     if (monitor == null) {
       monitor = spareMonitor == null ? new Monitor() : spareMonitor;
