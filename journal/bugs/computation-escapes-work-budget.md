@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a benchmark](../second-upstream-score.md)
-- Test: `known-bugs/computation-escapes-work-budget/repro`
+- Test: `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize`
 
 ## Symptom
 
@@ -15,7 +15,13 @@ Most of the six runs were not investigated.
 
 ## Fix
 
-In part: a run that still makes storage calls [is no longer an error](slow-correct-run-outlasts-time-limit.md) at the time limit.
+In part. A run that still makes storage calls [is no error](slow-correct-run-outlasts-time-limit.md) at the time limit, and one that does not
+end [costs no other run](loop-outside-library-ends-search.md).
 
-An endless loop with costly iterations stays an `error`, never a pass. A limit on real time would make a verdict depend on the machine.
-Counting the work would need a cost for every method of the JDK, and was not attempted.
+`CopyCosts` charges the loop budget one iteration for 64 array elements that a library allocates, fills, copies or hashes. An endless loop that
+fills 64 MiB is now a hang. With 256 elements, its replay took 45 s. Charging the work budget or virtual time was rejected, because
+either would change schedules. The six runs were not repeated.
+
+A loop inside the JDK or a dependency stays an `error`, never a pass. A limit on real time would make a verdict depend on the machine.
+A dependency fills its static caches in whichever run uses it first, so its iteration counts are no function of the seed.
+A class loader cannot rewrite the JDK.

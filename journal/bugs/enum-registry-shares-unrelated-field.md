@@ -1,8 +1,8 @@
 # All nodes share an unrelated field beside an enum's registry
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `EnumRegistryTest.failsToIsolateUnrelatedFieldBecauseOfOpenBug`
+- Test: `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, `reportsEscapeIfHelperOfInitializerUsesRegistry`
 
 ## Symptom
 
@@ -15,5 +15,9 @@ from local variables.
 
 ## Fix
 
-None yet. It would link two fields only through a common local variable or a read. The earlier fix stays, because a view of a
-registry is the more usual code.
+`FieldAliases` follows the initializer's data flow, so only fields that may reach a common mutable object are shared. This also replaces the rule
+that shared every field once the initializer read the registry. Each node repeats the initializer on private copies of the shared fields.
+If the initializer uses the registry through a method, that is not possible, and the class is an escape.
+
+Linking by a local variable's slot was rejected, because the compiler reuses slots. A call is assumed to link its arguments, so a copy of the
+registry counts as a view.

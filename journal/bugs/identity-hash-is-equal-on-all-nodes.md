@@ -1,8 +1,8 @@
 # State that depends on an identity hash code passes
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode`
+- Test: `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode`, `passesApplyThatLooksUpIdentityHashCodeInStaticTable`
 
 ## Symptom
 
@@ -16,6 +16,11 @@ static field has one value.
 
 ## Fix
 
-None. The reference instance now has [its own orders](workload-hash-order-passes.md). Its own hash codes would break lookups in the tables that
-it shares with the nodes, such as a static map whose keys are records of enum constants. That would blame correct workloads. A fix needs a
-class loader for each process.
+The reference instance runs in a second class loader, with a salt in every identity hash code. Its static initializers inherit the salt, so
+its tables agree with its lookups. A shared `Set.of` draws its order only once, so the salt reverses that order.
+
+A salt without that loader was rejected: a key that stores its hash code would miss in a static table. A first version salted only the wait
+for the instance, and the second test caught it, because an idle executor starts a task at its submission.
+
+A target with a workload is now loaded twice. A native library that the JVM refuses to load twice is an escape.
+[A library's own uses](library-hash-is-equal-after-restart.md) remain open.

@@ -1,8 +1,8 @@
 # A loop in the JDK or in a dependency ends the whole search
 
-- State: open
+- State: fixed
 - Found by: [campaigns on JGroups and Disruptor](../sofajraft-and-jgroups-targets.md)
-- Test: `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`
+- Test: `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun`
 
 ## Symptom
 
@@ -15,8 +15,7 @@ The loop budget does not cover that code, and Java cannot safely stop a thread. 
 
 ## Fix
 
-None in general. The loops that were seen were repaired class by class. A local campaign would need to run its tasks in child JVMs.
-A fleet's worker ends a loop at its `--run-timeout`.
+The run is an error, and its task continues on a new thread. An abandoned thread keeps its memory and perhaps a core, so the fourth ends the
+search. So does one in a static initializer, for which every later run would wait. Child JVMs would reclaim those, but need a fleet's machinery.
 
-Counting the loops of dependencies would break replay. A dependency fills its static caches in whichever run uses it first, so its
-iteration counts are no function of the seed. The JDK's own classes cannot be rewritten by a class loader.
+The loop itself [is still not counted](computation-escapes-work-budget.md).

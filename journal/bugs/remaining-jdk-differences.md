@@ -15,7 +15,6 @@ Each of these can give a correct library a violation. The tests show them, and e
 - A serializable reference to a redirected method cannot be deserialized.
 - A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
 - A thread's `stackSize` is ignored.
-- A loop of millions of iterations that advances only in a method that it calls takes minutes of virtual time.
 - `Properties` with enum keys has an order that differs between JVMs.
 - String concatenation ignores the monitor of a `StringBuffer`, and the iterator of a `Stack` takes the real monitor.
 - An access to a mapping beyond its truncated file succeeds.

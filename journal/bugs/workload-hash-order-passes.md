@@ -15,4 +15,4 @@ Those orders were drawn once for each run, so the nodes and the reference instan
 ## Fix
 
 `ReplayCheck` salts the seed while its instance runs. A seed for each incarnation was rejected: it would change the schedules of stored
-findings. [Direct uses of an identity hash code](identity-hash-is-equal-on-all-nodes.md) still pass.
+findings. [Direct uses of an identity hash code](identity-hash-is-equal-on-all-nodes.md) had their own fix.

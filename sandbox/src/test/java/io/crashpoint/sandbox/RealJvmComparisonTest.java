@@ -216,6 +216,17 @@ class RealJvmComparisonTest {
     expectMismatch(methodName, actual, expected);
   }
 
+  /** See journal/bugs/library-hash-is-equal-after-restart.md. */
+  @Test
+  void failsToVaryHashCodeOfEnumBecauseOfOpenBug() {
+    Object first =
+        new FixtureNode(1).callMethod(threadedTarget, "DivergingLibrary.hashEnumConstant");
+    Object second =
+        new FixtureNode(2).callMethod(threadedTarget, "DivergingLibrary.hashEnumConstant");
+    assertThatThrownBy(() -> assertThat(second).isNotEqualTo(first))
+        .isInstanceOf(AssertionError.class);
+  }
+
   private static void expectMismatch(String methodName, Object actual, Object expected) {
     assertThatThrownBy(
             () -> assertThat(actual).isEqualTo(expected), "expected the failure of %s", methodName)
