@@ -5,19 +5,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | Bug | State | Test |
 |---|---|---|
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | none, because neither case was reproduced |
-| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `known-bugs/computation-escapes-work-budget/repro` |
+| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
 | [A JVM that ends during its start leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [All nodes share an unrelated field beside an enum's registry](enum-registry-shares-unrelated-field.md) | open | `EnumRegistryTest.failsToIsolateUnrelatedFieldBecauseOfOpenBug` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | `RealJvmComparisonTest.failsToReplayReadOfFreedBufferBecauseOfOpenBug` |
-| [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | open | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode` |
+| [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | open | `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug` |
 | [A node that is restored with its trace from a live backup repeats an incarnation](live-backup-repeats-incarnation.md) | open | `TraceFileTest.failsToAdvanceIncarnationAfterLiveBackupBecauseOfOpenBug` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
-| [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug` |
+| [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`; for the fixed part, `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | open | `SignatureIT.twoBugsHaveTwoSignatures` |
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | open | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
@@ -113,6 +112,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
 | [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [What an enum's constructor stored in another class was discarded](enum-registry-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.reportsEscapeIfEnumChangesIsolatedClass` |
+| [All nodes share an unrelated field beside an enum's registry](enum-registry-shares-unrelated-field.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, `reportsEscapeIfHelperOfInitializerUsesRegistry` |
 | [A view of an enum's registry was empty](enum-registry-view-is-empty.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
@@ -165,6 +165,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A leader with a hung disk blocked two healthy voters](hung-leader-disk-blocks-healthy-majority.md) | fixed | `BacklogTest.leaderThatCannotReadTheSnapshotForItsQuorumStepsDown`, `leaderWithHungDiskStepsDown` |
 | [A hung or full disk on the primary stopped the store](hung-primary-disk-stops-store.md) | fixed | `StoreFailoverCheck.replacesPrimaryThatCannotWrite`, `HealthTest.failsWhileLedgerReadsButCannotWrite` |
 | [With a hung trace disk, a node does not stop on SIGTERM](hung-trace-disk-blocks-exit.md) | fixed | `TraceRecorderTest.stopsWaitingForBlockedOutput` |
+| [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode`, `passesApplyThatLooksUpIdentityHashCodeInStaticTable` |
 | [A saved finding made the repaired library inconclusive](idle-crash-step-blocks-fixed.md) | fixed | `FindingEvidenceIT.aStepThatInjectsNothingOnTheFaultyBuildIsNotRequiredOfTheFixedOne` |
 | [Idle forwarding connections use up the leader's limit](idle-forwarding-connections-block-leader.md) | fixed | `HttpApiIT.leavesConnectionsOfLeaderFreeAfterForwardedBurst` |
 | [The stub management beans failed a correct library](idle-management-beans-fail-correct-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
@@ -220,6 +221,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
+| [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | fixed | `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun` |
 | [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
 | [A recovery could lose an entry whose acknowledgement lay in a lost tail](lost-tail-hides-promise-from-later-recovery.md) | fixed | `CausalPromiseTest` |
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
