@@ -1,17 +1,18 @@
-# A node that is restored with its trace from a live backup repeats an incarnation
+# A node that was restored with its trace from a live backup repeated an incarnation
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `TraceFileTest.failsToAdvanceIncarnationAfterLiveBackupBecauseOfOpenBug`
+- Test: `TraceFileTest.advancesIncarnationAfterLiveBackup`, `ClockIncarnationTest.acceptsARolledBackDisk`
 
 ## Symptom
 
-The backup copied the storage before the trace. After the restore, `validate` refuses the node's earlier and later files together.
+The backup copied the storage before the trace. After the restore, `validate` refused the node's earlier and later files together.
 
 ## Cause
 
-`Incarnation.countStart` takes a trace that is newer than the storage for a current one, and continues its count.
+`Incarnation.countStart` took a trace that is newer than the storage for a current one, and continued its count.
 
 ## Fix
 
-None yet. Every start whose disk was not retained could take its number from the clock.
+Every start on a lost, copied or differing disk takes its number from the clock. `validate` keeps the origin `rolled_back` across that jump.
+Without this second change, a correct rollback was inconclusive. Five cases of `TraceRecorderTest` expected the continued count, which was the bug.

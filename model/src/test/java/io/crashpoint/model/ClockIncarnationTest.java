@@ -33,4 +33,12 @@ class ClockIncarnationTest {
     assertThat(coverage.restartCount()).isEqualTo(3);
     assertThat(coverage.lostTailCount()).isEqualTo(2);
   }
+
+  @Test
+  void acceptsARolledBackDisk() {
+    Script script = Script.createCluster().proposeCommand(Script.A).saveEntries(Script.A, B, C);
+    script.nodes[B].incarnation = 220_000_000;
+    assertUnordered(
+        script.startNode(B, Event.DiskOrigin.ROLLED_BACK).recoverNode(B, 1), TraceAssertions.PASS);
+  }
 }

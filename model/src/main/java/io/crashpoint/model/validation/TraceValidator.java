@@ -140,7 +140,7 @@ public final class TraceValidator implements EventSink {
         // The skipped numbers may hide starts, but do not count them.
         skippedCount = Math.min(skippedCount, 1);
       }
-      if (skippedCount > 0 && !(fromClock && origin == Event.DiskOrigin.REPLACED)) {
+      if (skippedCount > 0 && (!fromClock || origin == Event.DiskOrigin.RETAINED)) {
         origin = Event.DiskOrigin.UNKNOWN;
       }
       node.counters.startCount += skippedCount + 1;

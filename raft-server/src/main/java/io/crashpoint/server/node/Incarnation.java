@@ -9,9 +9,9 @@ import java.time.Duration;
 import java.time.Instant;
 
 /**
- * Numbers a node's starts. The number is saved with the node's data and with its trace, so it
- * survives the loss of either, and a difference between the two reveals a replaced disk. If both
- * may be lost or old, the count continues from the clock.
+ * Numbers a node's starts. The number is saved with the node's data and with its trace, so a
+ * difference between the two reveals a replaced disk. The newer of the two may then be an old copy
+ * too, so the count continues from the clock.
  */
 record Incarnation(int number, Event.DiskOrigin diskOrigin) {
   private static final Instant CLOCK_EPOCH = Instant.parse("2020-01-01T00:00:00Z");
@@ -40,14 +40,13 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
       origin = Event.DiskOrigin.REPLACED;
     } else if (stored.isBefore(traced)) {
       origin = Event.DiskOrigin.ROLLED_BACK;
-    } else if (stored.incarnation() > traced.incarnation()
-        || stored.sequence() == TracePosition.UNKNOWN_SEQUENCE) {
+    } else if (stored.incarnation() > traced.incarnation()) {
       origin = Event.DiskOrigin.UNKNOWN;
     }
-    // In a trace, incarnation 1 starts from a freshly formatted directory.
-    int minimum = origin == Event.DiskOrigin.RETAINED ? 1 : 2;
-    if ((!formatted || assumedOrigin != Event.DiskOrigin.RETAINED) && !stored.isBefore(traced)) {
-      minimum = computeClockIncarnation(now);
+    int minimum = origin == Event.DiskOrigin.RETAINED ? 1 : computeClockIncarnation(now);
+    if (origin == Event.DiskOrigin.RETAINED
+        && stored.sequence() == TracePosition.UNKNOWN_SEQUENCE) {
+      origin = Event.DiskOrigin.UNKNOWN;
     }
     int number = Math.max(minimum, Math.max(stored.incarnation(), traced.incarnation()) + 1);
     new TracePosition(number, 0).writeFile(getPositionFile(nodeDirectory));

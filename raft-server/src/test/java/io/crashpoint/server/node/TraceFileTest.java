@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class TraceFileTest {
   private static final Event EVENT = new Event.SteppedDown();
@@ -93,9 +95,10 @@ class TraceFileTest {
         .containsExactly(new Event.Committed(0), new Event.Committed(1), new Event.Committed(2));
   }
 
-  /** Expected failure: journal/bugs/live-backup-repeats-incarnation.md. */
-  @Test
-  void failsToAdvanceIncarnationAfterLiveBackupBecauseOfOpenBug() throws IOException {
+  /** The backup copies the storage before the trace. */
+  @ParameterizedTest
+  @EnumSource(names = {"RETAINED", "REPLACED", "UNKNOWN"})
+  void advancesIncarnationAfterLiveBackup(Event.DiskOrigin assumedOrigin) throws IOException {
     Path storedFile = Incarnation.getPositionFile(nodeDirectory);
     Path tracedFile = traceDirectory.resolve("A.incarnation");
     int firstNumber = recordStart(Event.DiskOrigin.RETAINED, 0);
@@ -109,10 +112,7 @@ class TraceFileTest {
     Files.write(storedFile, storedBackup);
     Files.write(tracedFile, tracedBackup);
 
-    int restoredNumber = recordStart(Event.DiskOrigin.ROLLED_BACK, 120);
-
-    assertThatThrownBy(() -> assertThat(restoredNumber).isGreaterThan(secondNumber))
-        .hasMessageContaining("greater than");
+    assertThat(recordStart(assumedOrigin, 120)).isGreaterThan(secondNumber);
   }
 
   private int recordStart(Event.DiskOrigin origin, int elapsedSeconds) throws IOException {

@@ -83,13 +83,13 @@ class TraceRecorderTest {
   @CsvSource({
     "true, 0, 0, false, 1, RETAINED",
     "true, 4, 4, false, 5, RETAINED",
-    "true, 3, 4, true, 5, REPLACED",
+    "true, 3, 4, true, 220924800, REPLACED",
     "true, 4, 4, true, 220924800, REPLACED",
     "true, 4, 0, true, 220924800, REPLACED",
     "true, 300000000, 0, true, 300000001, REPLACED",
-    "true, 3, 4, false, 5, ROLLED_BACK",
-    "true, 4, 0, false, 5, UNKNOWN",
-    "false, 0, 4, false, 5, REPLACED",
+    "true, 3, 4, false, 220924800, ROLLED_BACK",
+    "true, 4, 0, false, 220924800, UNKNOWN",
+    "false, 0, 4, false, 220924800, REPLACED",
     "false, 0, 0, false, 220924800, REPLACED",
   })
   void numbersIncarnationAndInfersDiskOrigin(
@@ -115,15 +115,19 @@ class TraceRecorderTest {
 
   /** Version 1 has no sequence, so a backup from the last incarnation equals the current file. */
   @ParameterizedTest
-  @CsvSource({"4, UNKNOWN", "3, ROLLED_BACK"})
-  void infersDiskOriginFromPositionOfVersion1(int storedNumber, Event.DiskOrigin expectedOrigin)
-      throws IOException {
+  @CsvSource({"4, 5, UNKNOWN", "3, 220924800, ROLLED_BACK"})
+  void infersDiskOriginFromPositionOfVersion1(
+      int storedNumber, int expectedNumber, Event.DiskOrigin expectedOrigin) throws IOException {
     RaftNode.formatStorage(0, directory, NodeSet.of(0));
     Files.writeString(Incarnation.getPositionFile(directory), "1 " + storedNumber + "\n");
     assertThat(
             Incarnation.countStart(
                 directory, new TracePosition(4, 0), Event.DiskOrigin.RETAINED, NOW))
-        .isEqualTo(new Incarnation(5, expectedOrigin));
+        .isEqualTo(new Incarnation(expectedNumber, expectedOrigin));
+    assertThat(
+            Incarnation.countStart(
+                directory, new TracePosition(expectedNumber, 0), Event.DiskOrigin.RETAINED, NOW))
+        .isEqualTo(new Incarnation(expectedNumber + 1, Event.DiskOrigin.RETAINED));
   }
 
   @Test
