@@ -6,8 +6,8 @@
 
 ## Symptom
 
-A follower lacks one event, then acknowledges an unsaved entry that it did not hold. That needs an append and a notice of
-durability, yet the trace passes.
+A follower lacks one event, then reports two conflicting entries durable. It held neither, and one event adds at most one
+of them, yet the trace passes.
 
 ## Cause
 
@@ -24,3 +24,11 @@ took a queued append request for proof of a leadership, and raised a false alarm
 
 Of the 32,768 contradictory traces with one dropped event in `GapEnumerationTest`, 10,940 were not rejected before that fix, and
 9,923 after it. The benchmark's remaining passes have many different shapes, most with two or more missing events.
+
+The second reproduction acknowledged a new entry after one missing event. Only an install can append and sync at once, so that entry
+now counts as saved, and must agree with the saved history (`SingleGapTest.hidesNoSyncInAMissingAppend`). That leaves 9,030 of those traces.
+The reproduction itself had a filling: its entry can be saved past the ends of the files, and no rule requires a message or an
+`install_started` before an install (`SingleGapTest.acceptsAnInstallOfOneEvent`).
+
+A leader's missing append was also taken for a possible change to a smaller quorum, although a follower had recorded it as a command
+(`SingleGapTest.hidesNoVoterChangeInAKnownCommand`).

@@ -5,8 +5,10 @@ import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.TraceAssertions.assertUnordered;
 
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
+import io.crashpoint.trace.ProtocolProfile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -80,5 +82,82 @@ class SingleGapTest {
     TraceAssertions.assertOrdered(script, TraceAssertions.PASS);
     script.records.remove(voteIndex);
     assertUnordered(script, TraceAssertions.PASS);
+  }
+
+  /** A has a gap, appends and steps down. Then it sends a queued request, and follows B. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void infersNoLeadershipFromARequestQueuedBeforeAStepDown(int missingCount) {
+    Script script = Script.createCluster();
+    for (int index = 0; index < missingCount; index++) {
+      script.emitEvent(A, new Event.TimerFired());
+    }
+    script
+        .proposeCommand(A)
+        .receiveEntries(A, B)
+        .syncLog(B)
+        .electLeader(B, 2, C)
+        .saveEntries(B, C)
+        .deliverMessage(B, A, script.createMessage(Message.Kind.HEARTBEAT, B, 0))
+        .emitEvent(A, new Event.SteppedDown())
+        .sendMessage(A, C, script.createMessage(Message.Kind.APPEND_REQUEST, A, 2))
+        .commitIndex(A, 2);
+    TraceAssertions.assertOutcome(script, TraceAssertions.PASS);
+    script.records.removeIf(record -> record.event() instanceof Event.TimerFired);
+    assertUnordered(script, TraceAssertions.PASS);
+  }
+
+  /**
+   * Only an install adds an entry and makes it durable in one event, and it needs a saved entry.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "1,false,false,two-saved-histories",
+    "2,false,false,PASS",
+    "1,true,false,PASS",
+    "1,false,true,PASS"
+  })
+  void hidesNoSyncInAMissingAppend(
+      int missingCount, boolean synced, boolean saved, String expected) {
+    Script script =
+        new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5)
+            .electLeader(A, 1, C, Script.D)
+            .saveEntries(A, B, C, Script.D, Script.E)
+            .proposeCommand(A);
+    if (saved) {
+      script.saveEntries(A, C, Script.D);
+    }
+    script.skipEvents(B, missingCount);
+    if (synced) {
+      script.emitEvent(B, new Event.LogDurable(2, 1));
+    }
+    script
+        .acknowledgeIndex(B, A, 2)
+        .electLeader(C, 2, Script.D, Script.E)
+        .saveEntries(C, Script.D, Script.E);
+    assertUnordered(script, expected);
+  }
+
+  @Test
+  void acceptsAnInstallOfOneEvent() {
+    Script script = Script.createCluster().proposeCommand(A).saveEntries(A, C);
+    script.emitEvent(B, new Event.InstallFinished(script.getMetadata(script.nodes[A].log), 2));
+    TraceAssertions.assertOutcome(script.acknowledgeIndex(B, A, 2), TraceAssertions.PASS);
+  }
+
+  /** B's record shows that A's missing append is no change of the voters to a smaller quorum. */
+  @ParameterizedTest
+  @CsvSource({"false,too-few-acknowledgements", "true,PASS"})
+  void hidesNoVoterChangeInAKnownCommand(boolean synced, String expected) {
+    Script script =
+        new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11, 0, 0), 2)
+            .electLeader(A, 1, B)
+            .saveEntries(A, B)
+            .proposeCommand(A);
+    script.records.remove(script.records.size() - 1);
+    if (synced) {
+      script.syncLog(A);
+    }
+    assertUnordered(script.replicateLog(A, B).commitIndex(A, 2), expected);
   }
 }

@@ -73,6 +73,7 @@ public final class GapTracker {
     node.log.highestIndexInEarlierTerms = Long.MAX_VALUE;
     node.gap.hiddenGrantTerm = Long.MAX_VALUE;
     node.gap.hiddenLeaderTerm = Long.MAX_VALUE;
+    node.gap.steppedDown = false;
     node.vote.durable = null;
     node.gap.hiddenVoteBound = null;
     node.gap.voteGap = null;
@@ -100,7 +101,10 @@ public final class GapTracker {
     node.gap.singleGap = null;
     node.gap.voteGap = null;
     node.gap.actionImplyingRecovery = null;
-    node.gap.restart = model.complete || node.disk.everReplaced ? null : new Restart();
+    node.gap.restart =
+        model.complete || origin != Event.DiskOrigin.RETAINED
+            ? null
+            : new Restart(node.disk.firstIncarnation);
   }
 
   /** Runs before the rules check {@code event}, and restores the facts that it shows. */
@@ -181,6 +185,7 @@ public final class GapTracker {
     if (!model.complete && node.disk.everReplaced) {
       DiskOriginRules.checkGrant(model, node, sent);
     }
+    SingleGapRules.checkAcknowledgement(model, node, sent);
     SingleGapRules.recordSent(model, node, sent);
     HiddenTruncationRules.recordSent(model, node, sent);
     GapExpiryRules.recordSent(model, node, sent);
@@ -216,6 +221,7 @@ public final class GapTracker {
         && node.disk.everReplaced) {
       DiskOriginRules.checkElection(model, node, leader.term());
     } else if (event instanceof Event.SteppedDown) {
+      node.gap.steppedDown = true;
       SingleGapRules.recordStepDown(node);
     } else if (event instanceof Event.ConfigurationChanged) {
       node.gap.verifiedConfiguration = null;

@@ -79,7 +79,8 @@ final class HiddenQuorumRules {
                 model,
                 Quorums.listAdjacentConfigurations(configurations.get(0)),
                 holders,
-                missingCount - Math.max(1, appendCount)))) {
+                missingCount
+                    - Math.max(countAppendsToChange(lastKnown, missingCount), appendCount)))) {
       return;
     }
     model.rejectEvent(
@@ -92,6 +93,21 @@ final class HiddenQuorumRules {
                 NodeSet.formatNodes(holders),
                 configurations.get(0),
                 missingCount));
+  }
+
+  /**
+   * Counts the entries after {@code last} through the first that may change the voters, up to
+   * {@code maxCount} + 1.
+   */
+  private static long countAppendsToChange(Entry last, long maxCount) {
+    long count = 1;
+    for (; count <= maxCount; count++) {
+      Entry entry = last.term.findEntry(last.index + count);
+      if (entry == null || entry.content == null || entry.content.configuration() != null) {
+        break;
+      }
+    }
+    return count;
   }
 
   /**

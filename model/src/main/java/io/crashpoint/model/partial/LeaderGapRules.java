@@ -133,10 +133,14 @@ final class LeaderGapRules {
     }
   }
 
-  /** An append request that carries an entry appended after the last gap shows a leadership. */
+  /**
+   * An append request that carries an entry appended after the last gap shows a leadership, unless
+   * it was queued before a step down.
+   */
   static void recordAppendRequest(Model model, NodeState node, Message message) {
     Entry tip = node.log.tip;
     if (node.gap.seen
+        && !node.gap.steppedDown
         && tip != null
         && tip.term.number == message.term()
         && tip.term != node.leadership

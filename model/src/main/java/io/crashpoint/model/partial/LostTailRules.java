@@ -26,22 +26,25 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a promise that a recovery broke when a gap took the promise out of the node's trace. The
  * peer that received the acknowledgement or vote recorded it too. If a chain of messages from that
  * receipt reached the node before a recovery, or after it and before any promise, then that
- * recovery owed it.
+ * recovery owed it. After a lost disk, a chain must also lead from the start on the new disk to the
+ * campaign or entry that the promise answers.
  */
 final class LostTailRules {
-  /** A saved entry or a vote that {@code peer} was promised. */
-  private record Promise<T>(int peer, T value) {}
+  /** A saved entry or a vote that {@code peer} was promised, after its event {@code origin}. */
+  private record Promise<T>(int peer, T value, @Nullable Vertex<Long> origin) {}
 
   /** The recoveries of one node, and its promises at their receipts. */
   private static final class NodeEvidence {
     final Map<Integer, Restart> restartsByIncarnation = new HashMap<>();
-    final List<Vertex<Restart.Recovery>> recoveries = new ArrayList<>();
+    final Map<Integer, Vertex<Integer>> startsByIncarnation = new HashMap<>();
+    final Map<Integer, List<Vertex<Restart.Recovery>>> recoveriesByDisk = new TreeMap<>();
     final List<Vertex<Promise<Entry>>> entries = new ArrayList<>();
     final List<Vertex<Promise<Vote>>> votes = new ArrayList<>();
     final long[] promisedIndexesByPeer = new long[NodeSet.MAX_NODE_COUNT];
@@ -50,10 +53,17 @@ final class LostTailRules {
   private final Model model;
   private final MessageGraph.Builder builder;
   private final Map<Integer, NodeEvidence> evidenceByNode = new TreeMap<>();
+  private final List<RequestOrigins> origins;
+  private final boolean originsNeeded;
 
   LostTailRules(Model model, MessageGraph.Builder builder) {
     this.model = model;
     this.builder = builder;
+    origins =
+        IntStream.range(0, NodeSet.MAX_NODE_COUNT)
+            .mapToObj(node -> new RequestOrigins(model, builder, node))
+            .toList();
+    originsNeeded = model.restarts.stream().anyMatch(restart -> restart.diskIncarnation > 1);
     for (Restart restart : model.restarts) {
       RecoveryObligation obligation = Objects.requireNonNull(restart.recovery).obligation();
       evidenceByNode
@@ -87,15 +97,22 @@ final class LostTailRules {
 
   /** Takes each event of a read that follows the model's. */
   void recordEvent(int node, int incarnation, long sequence, Event event) {
+    if (originsNeeded) {
+      origins.get(node).recordEvent(incarnation, sequence, event);
+    }
     if (event instanceof Event.MessageReceived received) {
       recordPromise(node, received.sender(), received.message());
     }
     NodeEvidence evidence = evidenceByNode.get(node);
     if (evidence != null) {
+      evidence.startsByIncarnation.computeIfAbsent(
+          incarnation, number -> builder.createVertex(node, number));
       Restart restart = evidence.restartsByIncarnation.get(incarnation);
       if (restart != null && restart.lastSequence == sequence) {
-        evidence.recoveries.add(
-            builder.createVertex(node, Objects.requireNonNull(restart.recovery)));
+        evidence
+            .recoveriesByDisk
+            .computeIfAbsent(restart.diskIncarnation, disk -> new ArrayList<>())
+            .add(builder.createVertex(node, Objects.requireNonNull(restart.recovery)));
       }
     }
   }
@@ -107,29 +124,62 @@ final class LostTailRules {
     }
     Vote vote = findPromisedVote(model, sender, peer, message);
     if (vote != null) {
-      evidence.votes.add(builder.createVertex(peer, new Promise<>(peer, vote)));
+      evidence.votes.add(createPromise(peer, message, vote));
     }
     Entry owed = findPromisedEntry(peer, message);
     if (owed != null && owed.index > evidence.promisedIndexesByPeer[peer]) {
       evidence.promisedIndexesByPeer[peer] = owed.index;
-      evidence.entries.add(builder.createVertex(peer, new Promise<>(peer, owed)));
+      evidence.entries.add(createPromise(peer, message, owed));
     }
+  }
+
+  private <T> Vertex<Promise<T>> createPromise(int peer, Message message, T value) {
+    return builder.createVertex(
+        peer, new Promise<>(peer, value, origins.get(peer).findOrigin(message)));
   }
 
   void checkRecoveries(MessageGraph graph, Consumer<Violation> violations) {
     for (NodeEvidence evidence : evidenceByNode.values()) {
-      graph.visitReachable(
-          evidence.entries,
-          promise -> promise.value().index,
-          evidence.recoveries,
-          (promise, recovery) ->
-              checkEntries(promise.peer(), promise.value(), recovery, violations));
-      graph.visitReachable(
-          evidence.votes,
-          promise -> promise.value().term(),
-          evidence.recoveries,
-          (promise, recovery) -> checkVote(promise.peer(), promise.value(), recovery, violations));
+      evidence.recoveriesByDisk.forEach(
+          (disk, recoveries) -> {
+            Vertex<Integer> start = Objects.requireNonNull(evidence.startsByIncarnation.get(disk));
+            graph.visitReachable(
+                listPromisesSince(graph, start, evidence.entries),
+                promise -> promise.value().index,
+                recoveries,
+                (promise, recovery) ->
+                    checkEntries(promise.peer(), promise.value(), recovery, violations));
+            graph.visitReachable(
+                listPromisesSince(graph, start, evidence.votes),
+                promise -> promise.value().term(),
+                recoveries,
+                (promise, recovery) ->
+                    checkVote(promise.peer(), promise.value(), recovery, violations));
+          });
     }
+  }
+
+  /** Returns the {@code promises} that no incarnation before {@code start} can have sent. */
+  private static <T> List<Vertex<Promise<T>>> listPromisesSince(
+      MessageGraph graph, Vertex<Integer> start, List<Vertex<Promise<T>>> promises) {
+    if (start.value() == 1) {
+      return promises;
+    }
+    List<Vertex<Vertex<Promise<T>>>> requests = new ArrayList<>();
+    for (Vertex<Promise<T>> promise : promises) {
+      Vertex<Long> origin = promise.value().origin();
+      if (origin != null) {
+        requests.add(
+            new Vertex<>(origin.node(), origin.sendCount(), origin.receiptCount(), promise));
+      }
+    }
+    List<Vertex<Promise<T>>> laterPromises = new ArrayList<>();
+    graph.visitReachable(
+        List.of(start),
+        Integer::longValue,
+        requests,
+        (incarnation, promise) -> laterPromises.add(promise));
+    return laterPromises;
   }
 
   /** Returns the last entry that {@code message} acknowledges and no later leader can remove. */

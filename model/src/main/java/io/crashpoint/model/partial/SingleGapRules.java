@@ -2,6 +2,7 @@ package io.crashpoint.model.partial;
 
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.AcknowledgementRules;
+import io.crashpoint.model.rules.CommitRules;
 import io.crashpoint.model.rules.LogRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.GapState;
@@ -43,6 +44,7 @@ final class SingleGapRules {
     Promises promises = new Promises(node.promises);
     Vote vote = node.vote.durable;
 
+    node.gap.onlyGapMayBeNotice = !node.gap.seen;
     node.gap.captures.recordSingleGap(node.apply);
     GapTracker.forgetState(model, node);
     node.gap.verifiedConfiguration = verified;
@@ -61,12 +63,39 @@ final class SingleGapRules {
 
   /** Records a notice that arrives while a gap leaves the tip unknown. */
   static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
+    node.gap.onlyGapMayBeNotice = false;
     SingleGap gap = node.gap.singleGap;
     if (gap != null && gap.leadership() != null && node.log.tip == null) {
       Entry entry = model.findEntry(event.index(), event.term());
       if (entry != null && entry.isPrefixOf(gap.tip())) {
         node.promises.raiseOwed(entry);
       }
+    }
+  }
+
+  /**
+   * An acknowledged entry that the node never held needs an append and a notice. Only an install
+   * does both in one event, so the entry must be saved.
+   */
+  static void checkAcknowledgement(Model model, NodeState node, Event.MessageSent sent) {
+    SingleGap gap = node.gap.singleGap;
+    Message message = sent.message();
+    if (gap == null
+        || !node.gap.onlyGapMayBeNotice
+        || !AcknowledgementRules.isAcknowledgement(message)
+        || message.index() <= 0) {
+      return;
+    }
+    Term term = model.history.getTerm(message.term());
+    Entry entry =
+        term.leader == sent.receiver() && term.leader != NodeSet.NO_NODE
+            ? AcknowledgementRules.findAcknowledged(model, term, message)
+            : null;
+    if (entry != null
+        && entry.isMissingFrom(gap.tip())
+        && entry.term.number >= node.gap.expiredHorizon.term.number
+        && node.log.heldHistories.stream().allMatch(entry::isMissingFrom)) {
+      CommitRules.markSaved(model, node, entry);
     }
   }
 

@@ -64,6 +64,7 @@ public final class LifecycleRules {
     model.history.replacedNodes |= NodeSet.createSingleton(node.id);
     node.disk.replaced = true;
     node.disk.everReplaced = true;
+    node.disk.firstIncarnation = node.incarnation;
   }
 
   /**

@@ -15,6 +15,9 @@ public final class DiskOriginState {
   /** Whether any disk of the node may have been replaced. */
   public boolean everReplaced;
 
+  /** The last incarnation that may have started on another disk than its predecessor. */
+  public int firstIncarnation = 1;
+
   /** What the node had acknowledged on disks that were replaced. */
   public Entry lostAcknowledged;
 

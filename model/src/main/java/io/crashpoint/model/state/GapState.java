@@ -53,6 +53,9 @@ public final class GapState {
   /** The only missing event since the tip was known, until an observed event changes the log. */
   public @Nullable SingleGap singleGap;
 
+  /** Whether no notice follows {@link #singleGap}, and no unexpired gap precedes it. */
+  public boolean onlyGapMayBeNotice;
+
   /** The only missing event since the durable vote was known, until the next one is observed. */
   public @Nullable VoteGap voteGap;
 
@@ -64,6 +67,9 @@ public final class GapState {
 
   /** Set while the incarnation is known not to have acknowledged or voted. */
   public @Nullable Restart restart;
+
+  /** Whether the node has stepped down since its latest gap, so that any leadership is observed. */
+  public boolean steppedDown;
 
   /** Whether the node received a message of kind {@code other} that names no term. */
   public boolean termlessMessageReceived;

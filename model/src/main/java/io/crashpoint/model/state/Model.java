@@ -45,7 +45,7 @@ public final class Model {
   /** The recovered votes whose requests no event of the voter has shown. */
   public final List<UnverifiedVote> unverifiedVotes = new ArrayList<>();
 
-  /** In an incomplete trace: the restarts that recovered from the node's first disk. */
+  /** In an incomplete trace: the restarts that recovered from a retained disk. */
   public final List<Restart> restarts = new ArrayList<>();
 
   /** For each node, the messages from it that peers recorded. */

@@ -8,8 +8,15 @@ public final class Restart {
   /** What the incarnation recovered, and what it owed at that time. */
   public record Recovery(RecoveryObligation obligation, RecoveredState state, Entry tip) {}
 
+  /** The value of {@link DiskOriginState#firstIncarnation} at this restart. */
+  public final int diskIncarnation;
+
   public @Nullable Recovery recovery;
 
   /** The sequence number of the recovery, or of the last receipt before any promise or gap. */
   public long lastSequence;
+
+  public Restart(int diskIncarnation) {
+    this.diskIncarnation = diskIncarnation;
+  }
 }
