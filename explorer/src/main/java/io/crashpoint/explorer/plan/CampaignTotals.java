@@ -170,7 +170,7 @@ public final class CampaignTotals {
     if (finished && config.isSweep()) {
       shortfalls.addAll(sweep.listShortfalls(config));
     }
-    if (shortfalls.isEmpty()) {
+    if (shortfalls.isEmpty() && config.requiresEveryProfile()) {
       shortfalls.addAll(listMissingScenarios(config));
     }
     shortfalls.addAll(deferredViolations.listShortfalls());
@@ -186,7 +186,6 @@ public final class CampaignTotals {
     return IntStream.range(0, config.profiles().size())
         .filter(index -> getProfileRunCount(index) == 0)
         .mapToObj(config.profiles()::get)
-        .filter(profile -> profile.steps() != null || profile.scenarioSeed() != null)
         .map(profile -> "the scenario of profile '" + profile.name() + "' was never run")
         .toList();
   }

@@ -33,6 +33,27 @@ class RequiredRunsTest {
   }
 
   @Test
+  void generatedProfileWithASmallWeightIsRun() {
+    CampaignTotals totals =
+        TestResults.runSearch(
+            "runs: 10\nprofiles: [{name: a, weight: 10000}, {name: b}]",
+            RequiredRunsTest::createPass);
+
+    assertThat(totals.getProfileRunCount(1)).isEqualTo(1);
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void generatedProfileThatExceedsTheRunCountPreventsAPass() {
+    CampaignTotals totals =
+        TestResults.runSearch(
+            "runs: 1\nprofiles: [{name: a}, {name: b}]", RequiredRunsTest::createPass);
+
+    assertThat(totals.listShortfalls())
+        .containsExactly("the scenario of profile 'b' was never run");
+  }
+
+  @Test
   void scenarioThatExceedsTheRunCountPreventsAPass() {
     CampaignTotals totals =
         TestResults.runSearch(

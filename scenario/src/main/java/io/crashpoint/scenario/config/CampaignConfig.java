@@ -86,6 +86,11 @@ public record CampaignConfig(
         .computeRunCount(isOpenEnded() && minRunCount > 0 ? minRunCount : runCount);
   }
 
+  /** Returns whether a pass needs a run of each profile, as it does unless no file names them. */
+  public boolean requiresEveryProfile() {
+    return !text.equals(ConfigReader.DEFAULT_CAMPAIGN);
+  }
+
   /** Returns whether the file scripts one run, as a finding file does. */
   public boolean isSingleScenario() {
     return profiles.size() == 1 && !isSweep() && profiles.get(0).steps() != null;
