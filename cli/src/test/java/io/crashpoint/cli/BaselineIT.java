@@ -77,6 +77,8 @@ class BaselineIT {
     launcher.writeFile("idle.yaml", IDLE + "saved_findings: [stall.yaml]");
 
     launcher.runCommand("replay", "stall.yaml").assertStatus(3);
+    assertThat(launcher.runCommand("replay", "--bisect", "stall.yaml").assertStatus(125).output())
+        .contains("'catch_up_election_timeouts' at 10000");
     launcher.runCommand("check", "idle.yaml", "--output", "out").assertStatus(3);
     assertThat(directory.resolve("out/summary.json"))
         .content()

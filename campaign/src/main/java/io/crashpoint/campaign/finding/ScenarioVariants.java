@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Draws scenarios like a finding's, for a build whose files, storage calls or timing differ. A
@@ -42,6 +43,7 @@ final class ScenarioVariants {
   private int variantCount;
   private int passedCount;
   private long work;
+  private @Nullable String undecidedStall;
 
   ScenarioVariants(RecordedScenario recorded, int maxVariantCount) {
     this.recorded = recorded;
@@ -60,6 +62,9 @@ final class ScenarioVariants {
       if (runWatched(() -> condition.test(schedule, outcome))) {
         return true;
       }
+      if (undecidedStall == null) {
+        undecidedStall = outcome.statistics().getUndecidedStall();
+      }
       passedCount += outcome.verdict() == Verdict.PASS ? 1 : 0;
       work += (variant.faults().size() + 1) * measureWork(variant, outcome.statistics());
     }
@@ -68,6 +73,11 @@ final class ScenarioVariants {
 
   int getVariantCount() {
     return variantCount;
+  }
+
+  /** Describes the first stall of a variant that is neither a violation nor excused, if any. */
+  @Nullable String getUndecidedStall() {
+    return undecidedStall;
   }
 
   int getPassedCount() {
