@@ -15,3 +15,6 @@ Every file was moved, whether or not its campaign had finished.
 ## Fix
 
 Only a report with `summary.json` moves. The listed files of an unfinished one are deleted, together with its temporary file.
+
+In 0.3.0, `OutputDirectoryTest` expected a finding in `previous/` although its directory had no summary. That assertion required this bug.
+`movesFindingsWithoutASummaryButNotTheInputOrOtherFiles` has the same files, and expects that finding in `replaced-*`.

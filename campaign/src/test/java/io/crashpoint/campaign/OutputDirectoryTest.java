@@ -60,6 +60,26 @@ class OutputDirectoryTest {
     assertThat(directory.resolve("previous/" + FINDING)).exists();
   }
 
+  /** previous/ is the baseline, so it takes no file of a campaign without a summary. */
+  @Test
+  void movesFindingsWithoutASummaryButNotTheInputOrOtherFiles() throws IOException {
+    interruptCampaign();
+    Path input = Files.createFile(directory.resolve(FINDING));
+    Path earlier =
+        Files.writeString(directory.resolve("findings/double-vote-000002.yaml"), "earlier");
+    Path other = Files.createFile(directory.resolve("findings/notes.yaml"));
+
+    interruptCampaign(input);
+
+    assertThat(List.of(input, earlier, other))
+        .filteredOn(Files::exists)
+        .containsExactly(input, other);
+    assertThat(readContents(directory)).containsOnlyOnce("earlier");
+    assertThat(directory)
+        .isDirectoryRecursivelyContaining("glob:**/replaced-*/findings/double-vote-000002.yaml")
+        .isDirectoryNotContaining("glob:**/previous");
+  }
+
   @Test
   void keepsAnEditedInputThatANewFindingReplaces() throws IOException {
     runCampaign(directory, "first", NAMES);
