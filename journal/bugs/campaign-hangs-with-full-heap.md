@@ -19,7 +19,8 @@ The parallel collector also ran hundreds of full collections in a row without re
 An `OutOfMemoryError` that ends any thread prints a preallocated message and halts the JVM with status 3. The campaign then has no report,
 and its temporary copies can remain. A run that catches the error still ends with an error result.
 
-The launcher lowers the overhead limit to 80% of the time with less than 20% of the heap free. No test covers these two options.
+The launcher lowers the overhead limit to 80% of the time with less than 20% of the heap free. `FailureStatusIT.theCollectorHasLowerOverheadLimits`
+reads both from the JVM. It does not measure their effect, which depends on the machine.
 
 Lowering only the time limit still left about a minute of collections for each such run. A watchdog that caught the error and retried
 was worse: a campaign then reached the overhead limit over 70 times before it ended.

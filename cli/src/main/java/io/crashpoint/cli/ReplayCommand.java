@@ -11,6 +11,7 @@ import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.launcher.StandardOutput;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
@@ -201,7 +202,7 @@ final class ReplayCommand implements Callable<Integer> {
               config, build, isFile, chunkCount, scenario.settings().getSnapshotChunkCount());
       if (printScenario) {
         writeScenario(config, scenario);
-        return ExitStatus.PASS;
+        return StandardOutput.checkWrites(ExitStatus.PASS);
       }
       Evidence evidence = runScenario(build, scenario);
       FindingRerun.Recurrence recurrence =
@@ -242,7 +243,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private void writeScenario(CampaignConfig config, Scenario scenario) throws IOException {
+  private void writeScenario(CampaignConfig config, Scenario scenario) {
     specification
         .commandLine()
         .getOut()
@@ -250,10 +251,6 @@ final class ReplayCommand implements Callable<Integer> {
             ScenarioWriter.formatScenario(
                 targetOptions.getTargetName(config), scenario, new TreeMap<>()))
         .flush();
-    // System.out hides its write errors from the writer that wraps it.
-    if (System.out.checkError()) {
-      throw new IOException("cannot write the scenario to standard output");
-    }
   }
 
   private FindingRerun.@Nullable Recurrence findRecurrence(

@@ -2,6 +2,7 @@ package io.crashpoint.cli;
 
 import io.crashpoint.campaign.remote.FleetTaskRunner;
 import io.crashpoint.fleet.client.FleetHost;
+import io.crashpoint.launcher.StandardOutput;
 import io.crashpoint.task.StoredTask;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,8 +37,9 @@ final class RunsCommand implements Callable<Integer> {
     try (FleetHost host = new FleetHost(coordinators.createClient(), CONTACT_TIMEOUT, log)) {
       StoredTask task = host.readTask(campaignId, taskId);
       try (FleetTaskRunner runner = new FleetTaskRunner(task.specification(), host)) {
-        return ExitStatus.convertVerdict(
-            runner.repeatTask(task, specification.commandLine().getOut()::println));
+        return StandardOutput.checkWrites(
+            ExitStatus.convertVerdict(
+                runner.repeatTask(task, specification.commandLine().getOut()::println)));
       }
     }
   }

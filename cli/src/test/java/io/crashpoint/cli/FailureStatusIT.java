@@ -10,6 +10,7 @@ import io.crashpoint.target.TargetNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -195,5 +196,98 @@ class FailureStatusIT {
                 .assertStatus(2)
                 .errors())
         .contains("another campaign is writing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--help",
+    "--version",
+    "check --help",
+    "generate-completion",
+    "server --help",
+    "cluster load --help"
+  })
+  void aTextThatCannotBeWrittenIsAnError(String arguments) {
+    Path program = Launcher.ROOT.resolve("cli/src/main/bin/crashpoint");
+    List<String> command =
+        List.of("bash", "-c", "\"$0\" " + arguments + " >/dev/full", program.toString());
+
+    assertThat(new Launcher(directory).runProcess(command).assertStatus(3).errors())
+        .contains("cannot write to standard output");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "JAVA_OPTS, -Xmx1k",
+    "JAVA_TOOL_OPTIONS, -Xmx1k",
+    "JAVA_OPTS, -XX:MaxMetaspaceSize=200k"
+  })
+  void aJvmThatFailsDuringItsStartLeavesNoEarlierPass(String variable, String option)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.runCommand("check", "--runs", 1, "--output", "out").assertStatus(0);
+
+    new Launcher(directory, Map.of(variable, option))
+        .runCommand("check", "--runs", 1, "--output", "out")
+        .assertStatus(3);
+
+    assertArchived(launcher);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"kill -KILL $$, 137", "kill -TERM $PPID, 143"})
+  void aSignalDuringTheStartLeavesNoEarlierPass(String killCommand, int expectedStatus)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.runCommand("check", "--runs", 1, "--output", "out").assertStatus(0);
+    Path java =
+        launcher.writeFile(
+            "jdk/bin/java",
+            """
+        #!/usr/bin/env bash
+        [[ $* == *cli.Main* ]] || exec '%s/bin/java' "$@"
+        %s
+        """
+                .formatted(System.getProperty("java.home"), killCommand));
+    Files.setPosixFilePermissions(java, PosixFilePermissions.fromString("rwx------"));
+
+    new Launcher(directory, Map.of("JAVA_HOME", directory + "/jdk", "JAVA_OPTS", "-Xshare:auto"))
+        .runCommand("check", "--runs", 1, "--output=out")
+        .assertStatus(expectedStatus);
+
+    assertArchived(launcher);
+  }
+
+  @Test
+  void anUndecodableArgumentLeavesNoEarlierPass() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.runCommand("check", "--runs", 1, "--output", "out").assertStatus(0);
+    Path program = Launcher.ROOT.resolve("cli/src/main/bin/crashpoint");
+
+    launcher
+        .runProcess(List.of("bash", "-c", "\"$0\" check $'\\xff' --output out", program.toString()))
+        .assertStatus(2);
+
+    assertArchived(launcher);
+  }
+
+  private void assertArchived(Launcher launcher) throws IOException {
+    assertThat(directory.resolve("out"))
+        .isDirectoryNotContaining("glob:**/{summary.json,junit.xml,report.html}");
+    assertThat(launcher.readSummary("out/previous").get("verdict").asText()).isEqualTo("pass");
+  }
+
+  /** The time until the limits apply depends on the machine, so this reads them from the JVM. */
+  @ParameterizedTest
+  @CsvSource({"-Xmx1g, 80", "-XX:GCTimeLimit=90, 90"})
+  void theCollectorHasLowerOverheadLimits(String option, int expectedTimePercent) {
+    Launcher launcher =
+        new Launcher(directory, Map.of("JAVA_OPTS", "-XX:+PrintFlagsFinal " + option));
+
+    assertThat(launcher.runCommand("check", "--version").assertStatus(0).output())
+        .containsPattern(" UseParallelGC += true ")
+        .containsPattern(" UseGCOverheadLimit += true ")
+        .containsPattern(" GCTimeLimit += " + expectedTimePercent + " ")
+        .containsPattern(" GCHeapFreeLimit += 20 ");
   }
 }

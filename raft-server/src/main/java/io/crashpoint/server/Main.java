@@ -1,6 +1,7 @@
 package io.crashpoint.server;
 
 import io.crashpoint.launcher.LauncherProcess;
+import io.crashpoint.launcher.StandardOutput;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -39,6 +40,13 @@ public final class Main {
 
   static CommandLine createCommandLine() {
     return new CommandLine(new Main())
+        .setExecutionStrategy(
+            parseResult -> {
+              Integer helpStatus = CommandLine.executeHelpRequest(parseResult);
+              return helpStatus == null
+                  ? new CommandLine.RunLast().execute(parseResult)
+                  : StandardOutput.checkWrites(helpStatus);
+            })
         .setExecutionExceptionHandler(
             (exception, commandLine, parseResult) -> {
               boolean badInput = exception instanceof IllegalArgumentException;
