@@ -28,6 +28,7 @@ final class TestCluster implements AutoCloseable {
   static final RaftSettings SETTINGS = new RaftSettings(200, 7, 0, 0, 4, 2, 10, 100, 1000, true);
 
   private static final long TIMEOUT_MILLIS = 20_000;
+  private static final long START_UNIX_MILLIS = 1_800_000_000_000L;
 
   private record Task(long dueMillis, long sequence, Runnable action) {}
 
@@ -164,7 +165,8 @@ final class TestCluster implements AutoCloseable {
             createExecutor(() -> member.applyDelayMillis),
             () -> timeMillis,
             random,
-            this::sendMessage);
+            this::sendMessage,
+            () -> START_UNIX_MILLIS + timeMillis);
     member.node =
         RaftNode.startNode(
             nodeId,
