@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
  * decode all pipelined requests at once, and keep a buffer of the longest line until the close.
  */
 final class RequestReader {
+  /** A write that ignored one of these would replace a value that its client meant to keep. */
+  private static final List<String> UNSUPPORTED_WRITE_HEADERS =
+      List.of("If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range");
+
   private final Decoder decoder = new Decoder();
   private final ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final RequestAuthenticator authenticator;
@@ -126,7 +130,34 @@ final class RequestReader {
     return oversized
         ? ApiResponse.createError(
             413, "the body exceeds " + ClientLimits.MAX_VALUE_BYTES + " bytes")
+        : findUnsupportedHeader(head);
+  }
+
+  private static @Nullable ApiResponse findUnsupportedHeader(HttpRequest request) {
+    if (hasOtherValue(request, HttpHeaderNames.TRANSFER_ENCODING, "chunked")) {
+      return ApiResponse.createError(400, "the header Transfer-Encoding must be absent or chunked");
+    }
+    if (request.method().equals(HttpMethod.GET)) {
+      return null;
+    }
+    for (String name : UNSUPPORTED_WRITE_HEADERS) {
+      if (request.headers().contains(name)) {
+        return ApiResponse.createError(
+            400,
+            "the header "
+                + name
+                + " is not supported; a PUT replaces the whole value, and takes a condition as"
+                + " ?expected=VALUE or ?absent=true");
+      }
+    }
+    return hasOtherValue(request, HttpHeaderNames.CONTENT_ENCODING, "identity")
+        ? ApiResponse.createError(415, "the header Content-Encoding must be absent or identity")
         : null;
+  }
+
+  private static boolean hasOtherValue(
+      HttpRequest request, CharSequence name, String expectedValue) {
+    return !request.headers().getAll(name).stream().allMatch(expectedValue::equalsIgnoreCase);
   }
 
   ApiRequest createRequest() {

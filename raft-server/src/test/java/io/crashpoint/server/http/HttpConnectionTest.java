@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpConnectionTest {
   /** 256 bytes for each connection, and one request of the largest size. */
@@ -55,6 +57,40 @@ class HttpConnectionTest {
             + formatRequest("/c", "Expect: other\r\n", innerRequest).repeat(2));
     assertThat(readStatuses(channel)).containsExactly(200, 413, 200, 417);
     assertThat(targets).containsExactly("/a", "/b");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "If-Match: \"tag\", 400",
+    "if-none-match: *, 400",
+    "'If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT', 400",
+    "Content-Range: bytes 6-9/10, 400",
+    "Transfer-Encoding: gzip, 400",
+    "Content-Encoding: gzip, 415"
+  })
+  void refusesWriteWithUnsupportedHeader(String header, int expectedStatus) {
+    for (String method : List.of("PUT", "DELETE", "POST")) {
+      EmbeddedChannel connection = createChannel();
+      sendText(connection, formatChunkedRequest(method, header));
+      assertThat(readStatuses(connection)).as(method).containsExactly(expectedStatus);
+    }
+    assertThat(targets).isEmpty();
+  }
+
+  @Test
+  void acceptsConditionalReadAndUnencodedWrite() {
+    sendText(
+        channel,
+        formatChunkedRequest("GET", "If-None-Match: \"tag\"")
+            + formatChunkedRequest("PUT", "Content-Encoding: Identity"));
+    assertThat(readStatuses(channel)).containsExactly(200, 200);
+  }
+
+  private String formatChunkedRequest(String method, String header) {
+    return formatRequest("/a", header + "\r\n", "")
+            .replaceFirst("PUT", method)
+            .replace("Content-Length: 0", "Transfer-Encoding: Chunked")
+        + "1\r\nx\r\n0\r\n\r\n";
   }
 
   @Test
