@@ -13,6 +13,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | open | `RealJvmComparisonTest.failsToReplayReadOfFreedBufferBecauseOfOpenBug` |
+| [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | open | `known-bugs/late-newest-backup-is-discarded/repro` |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | open | `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
 | [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`; for the fixed part, `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
@@ -45,6 +46,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [`fleet audit` refused a log of 0.2.0 with a retried batch](audit-rejects-acknowledgement-log-of-0.2.0.md) | fixed | `AcknowledgementTest.readsRetriedBatchOfVersion1` |
 | [`fleet audit` missed a conflict after the verdict](audit-skips-late-conflict.md) | fixed | `CoordinatorTest.auditFindsLostAndDoubleCountedResults` |
+| [Restoring one node made the two running voters lost](backup-after-restore-point-makes-majority-lost.md) | fixed | `AbandonedBranchTest.stampsOfAbandonedBranchMakeNoVoterLost` |
+| [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | `AbandonedBranchTest.laterRestoreOutranksEarlierRestore`, `restoreWithoutTrustedElectionOutranksAbandonedBranch` |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
@@ -77,6 +80,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
 | [Concurrent large requests make the leader run out of heap](concurrent-large-writes-exhaust-heap.md) | fixed | `MemoryLimitIT.answersLargestRequestOnEachConnection`, `HttpConnectionTest.largeRequestWaitsForPermitOrGets503` |
 | [Simultaneous submissions exhausted a coordinator's heap](concurrent-uploads-exhaust-coordinator-heap.md) | fixed | `CoordinatorTest.refusesUploadsBeyondCapacityButRenewsStoredArtifact` |
+| [The server ignored conditional and range headers on writes](conditional-and-range-headers-ignored.md) | fixed | `HttpConnectionTest.refusesWriteWithUnsupportedHeader` |
 | [A node reported its confirmation before it was durable](confirmed-before-durable.md) | fixed | `LostVoterTest.reportedConfirmationSurvivesCrash` |
 | [Queries that wait for the state machine have no limit](confirmed-queries-exhaust-heap.md) | fixed | `BacklogTest.leaderLimitsQueriesThatWaitForTheStateMachine` |
 | [A conflict during the last merge was dropped](conflict-during-last-merge.md) | fixed | `WorkerFailureTest.mergesConflictThatArrivesDuringLastMerge` |

@@ -16,6 +16,6 @@ A trusted majority elected a leader although a running voter refused it for its 
 
 The pre-vote of a trusted node lasts until its timeout, and fails if a voter refuses. That costs one election timeout.
 A node that was added after the older backups is never asked, so a vote request with a newer log ends the pre-vote too.
-A backup that starts after the election is still lost; see [trusted-undetected-copy-loses-writes](trusted-undetected-copy-loses-writes.md).
+A backup that starts after the election is still lost; see [late-newest-backup-is-discarded](late-newest-backup-is-discarded.md).
 
 At first only the manual changed, to trust exactly a bare majority. That needed the operator to know the newest backup.

@@ -63,6 +63,28 @@ class KnownBugCheck {
   }
 
   @Test
+  void lateNewestBackupKeepsItsWrites() throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3)) {
+      TestFiles.copyTree(cluster.getDirectory(A), directory.resolve("backup-" + A));
+      TestFiles.copyTree(cluster.getDirectory(B), directory.resolve("backup-" + B));
+      cluster.writeText("b");
+      cluster.awaitText(C, "ab");
+      cluster.close();
+      cluster.runFor(10);
+      for (int nodeId : new int[] {A, B}) {
+        TestFiles.replaceTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+        cluster.startNode(nodeId, StartMode.TRUSTED);
+      }
+      cluster.runFor(3000);
+
+      cluster.startNode(C, StartMode.TRUSTED);
+      cluster.runFor(3000);
+
+      assertThat(cluster.getMember(A).stateMachine.getText()).isEqualTo("ab");
+    }
+  }
+
+  @Test
   void slowFollowerStopsNoWritesForTenElectionTimeouts() throws IOException {
     RaftSettings settings = new RaftSettings(200, 1 << 20, 10, 0, 4, 2, 10, 100, 1000, true, 440);
     try (TestCluster cluster = TestCluster.startServing(directory, settings, 3, 3)) {
