@@ -25,11 +25,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 class PreemptionIT {
   private static final String OUTPUT = "output";
-  private static final long FIRST_SEED = 614209457803212L;
-  private static final int SEED_COUNT = 20;
   private static final String UNSHRUNK_SWITCHES_SCENARIO =
       """
-      scenario_seed: %s
+      scenario_seed: 614209457803212
       cluster: {voters: 3, spares: 2, upgrade_from: 0}
       traffic: {clients: 1, read_percent: 0, delete_percent: 10, compare_and_set_percent: 20,
         keys: 4, hot_key_percent: 0, value_bytes: 100, boundary_percent: 30}
@@ -63,7 +61,8 @@ class PreemptionIT {
             "raft",
             List.of(Launcher.buildMutant("checksum-instance-shared-between-threads")));
     try (Build build = Build.loadBuild(bundle)) {
-      Scenario scenario = findViolatingScenario(build);
+      Scenario scenario =
+          build.createScenario(ConfigReader.parse("scenario", UNSHRUNK_SWITCHES_SCENARIO));
       RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
       Cause cause = Attributor.findCauses(build.target(), scenario, outcome).get(0);
       Finding finding =
@@ -89,19 +88,6 @@ class PreemptionIT {
           .isNotEmpty()
           .allMatch(frame -> frame.formatTopLevelMethod().endsWith("computeChecksum"));
     }
-  }
-
-  /** About half of the seeds violate; the library's timing decides which. */
-  private static Scenario findViolatingScenario(Build build) {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-      Scenario scenario =
-          build.createScenario(
-              ConfigReader.parse("scenario", UNSHRUNK_SWITCHES_SCENARIO.formatted(seed)));
-      if (Simulation.runScenario(build.target(), scenario, RunListener.NONE).violation() != null) {
-        return scenario;
-      }
-    }
-    throw new AssertionError("none of " + SEED_COUNT + " seeds from " + FIRST_SEED + " violates");
   }
 
   @Test

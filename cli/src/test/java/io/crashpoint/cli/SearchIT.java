@@ -318,6 +318,10 @@ steps:
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant(mutantName))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
       Finding finding = shrinkGroup(createExecutor(mutant, config), group);
+      assertThat(finding.scenario().faults())
+          .as("the addressed faults; only the last step's kill may remain a step")
+          .map(fault -> fault.effect().kind().name())
+          .startsWith(expectedKinds.split(" ", -1)[0]);
       Stream<FaultEffect> stepEffects =
           finding.scenario().steps().stream()
               .flatMap(

@@ -126,23 +126,52 @@ class ExhaustiveStrategyTest {
     assertThat(countSecondCrashRuns(1)).isGreaterThanOrEqualTo(3);
   }
 
-  /** Each start adds {@code increment} to the only byte of a file, three times. */
-  private static int countSecondCrashRuns(int increment) {
-    LoadedTarget target =
-        addStartHook(
-            directory -> {
-              Path file = directory.resolve("counter");
-              for (int index = 0; index < 3; index++) {
-                byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[1];
-                content[0] = (byte) (content[0] + increment);
-                Files.write(file, content, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-                syncPath(file);
-              }
-              syncPath(directory);
-            });
+  @Test
+  void nodeThatStoresNothingAfterItsRecoveryGetsOnlyTheAuditedSecondCrash() {
+    assertThat(listIdleSecondCrashes(0)).hasSize(1);
+    List<CallAddress> addresses = listIdleSecondCrashes(1);
+    assertThat(addresses).hasSizeBetween(3, 4);
+    assertThat(addresses.stream().filter(address -> address.phase() != Phase.RECOVERY).distinct())
+        .hasSizeLessThan(2);
+  }
+
+  /**
+   * Lists the second crashes of all phases, after a first crash in the snapshot of an isolated B.
+   */
+  private static List<CallAddress> listIdleSecondCrashes(int increment) {
     RunExecutor executor =
         createExecutor(
-            target,
+            createCountingTarget(increment),
+            "disk: {model: process}\nsweep: {nodes: B, phase: follower, recovery: true}\nsteps: [{elect: A}, {write: 3}, {wait: 1s}, {isolate: B}, {snapshot: {nodes: B, wait: false}}, {wait: 1s}, {crash: {nodes: B, kind: process-kill}}]");
+    Fault first =
+        executeFirstRun(executor).corpusCandidates().stream()
+            .map(CorpusCandidate::fault)
+            .filter(fault -> fault.address().role().startsWith("snapshot"))
+            .findFirst()
+            .orElseThrow();
+    Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
+    return listAddresses(executor.executeRun(new RunTask(1, crashed, 1), new SearchState()));
+  }
+
+  /** Each start adds {@code increment} to the only byte of a file, three times. */
+  private static LoadedTarget createCountingTarget(int increment) {
+    return addStartHook(
+        directory -> {
+          Path file = directory.resolve("counter");
+          for (int index = 0; index < 3; index++) {
+            byte[] content = Files.exists(file) ? Files.readAllBytes(file) : new byte[1];
+            content[0] = (byte) (content[0] + increment);
+            Files.write(file, content, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            syncPath(file);
+          }
+          syncPath(directory);
+        });
+  }
+
+  private static int countSecondCrashRuns(int increment) {
+    RunExecutor executor =
+        createExecutor(
+            createCountingTarget(increment),
             "disk: {model: process}\nsweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);

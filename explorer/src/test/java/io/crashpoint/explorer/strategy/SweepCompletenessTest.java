@@ -85,9 +85,21 @@ class SweepCompletenessTest {
         .extracting(fault -> fault.address().phase())
         .startsWith(Phase.INSTALL)
         .endsWith(Phase.FOLLOWER);
-    assertThat(listFaults(createExecutor(CORRECT, config.formatted(", {write: 9}"))))
+    String longerConfig = config.formatted(", {write: 9}");
+    assertThat(listFaults(createExecutor(CORRECT, longerConfig)))
         .containsAll(faults)
-        .hasSizeGreaterThan(faults.size());
+        .hasSizeGreaterThan(faults.size())
+        .isEqualTo(
+            listFaults(createExecutor(CORRECT, longerConfig.replace(", phase: install", "")))
+                .stream()
+                .dropWhile(fault -> fault.address().phase() != Phase.INSTALL)
+                .toList());
+    String restart = ", {crash: {nodes: B, kind: process-kill}}, {restart: B}";
+    assertThat(listFaults(createExecutor(CORRECT, config.formatted(restart + ", {write: 9}"))))
+        .as("the sweep ends with the incarnation that installed")
+        .isNotEmpty()
+        .isSubsetOf(faults)
+        .isEqualTo(listFaults(createExecutor(CORRECT, config.formatted(restart))));
   }
 
   @Test
