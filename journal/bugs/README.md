@@ -417,6 +417,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A file with more than 50 aliases was refused](valid-yaml-aliases-refused.md) | fixed | `YamlAliasTest` |
 | [CI did not notice a stale patch in seven sets of mutants](verify-omits-mutant-sets.md) | fixed | `mutants/compile` |
 | [`verify-target` accepted broken adapters](verify-target-accepts-broken-adapters.md) | fixed | `TargetVerifierIT` |
+| [`verify-target` did not compare the texts of failures](verify-target-ignores-failure-texts.md) | fixed | `FailureTextComparisonTest` |
 | [A reply to a voter change during recovery passed](voter-change-reply-before-recovery-passes.md) | fixed | `ClientReplyTest.rejectsAReplyToAChangeDuringRecovery` |
 | [`fleet runs` exited with 0 after violations](w1-fleet-runs-exits-zero.md) | fixed | `FleetTaskRunnerIT.aRepeatedTaskHasTheVerdictOfItsRuns` |
 | [The jgroups-raft adapter removed the last voter](w19-jgroups-adapter-removes-last-voter.md) | fixed | `ThreadedTargetsIT.jgroupsAdapterKeepsLastVoterAfterInheritedRemoval` |

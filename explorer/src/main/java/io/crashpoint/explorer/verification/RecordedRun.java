@@ -20,17 +20,25 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A run with its events, and each restart with the disk that it began on. */
 record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> restarts) {
   record NodeEvent(int node, Event event) {
-    /**
-     * Leaves out the reason of a failure, as a trace's digest does: it may hold an identity hash.
-     */
-    NodeEvent withoutReason() {
+    /** An identity hash, or the number or address in the name of a lambda or proxy class. */
+    private static final Pattern JVM_IDENTIFIER =
+        Pattern.compile("(@|/0x|\\$Lambda\\$|\\$Proxy|jdk\\.proxy)\\p{XDigit}+");
+
+    /** Removes each {@link #JVM_IDENTIFIER} from the reason of a failure. */
+    NodeEvent removeJvmIdentifiers() {
       return event instanceof Event.Failed failed
-          ? new NodeEvent(node, new Event.Failed(failed.kind(), "", failed.faultInjected()))
+          ? new NodeEvent(
+              node,
+              new Event.Failed(
+                  failed.kind(),
+                  JVM_IDENTIFIER.matcher(failed.reason()).replaceAll("$1"),
+                  failed.faultInjected()))
           : this;
     }
 

@@ -297,10 +297,10 @@ public final class TargetVerifier {
     }
   }
 
-  private static @Nullable String findDifference(
+  static @Nullable String findDifference(
       String seed, List<RecordedRun.NodeEvent> expected, List<RecordedRun.NodeEvent> actual) {
-    Object[] first = expected.stream().map(RecordedRun.NodeEvent::withoutReason).toArray();
-    Object[] second = actual.stream().map(RecordedRun.NodeEvent::withoutReason).toArray();
+    Object[] first = expected.stream().map(RecordedRun.NodeEvent::removeJvmIdentifiers).toArray();
+    Object[] second = actual.stream().map(RecordedRun.NodeEvent::removeJvmIdentifiers).toArray();
     int index = Arrays.mismatch(first, second);
     return index < 0
         ? null
