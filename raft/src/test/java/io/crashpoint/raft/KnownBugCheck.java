@@ -80,7 +80,9 @@ class KnownBugCheck {
       cluster.startNode(C, StartMode.TRUSTED);
       cluster.runFor(3000);
 
-      assertThat(cluster.getMember(A).stateMachine.getText()).isEqualTo("ab");
+      assertThat(cluster.getMember(A).stateMachine.getText())
+          .as("state without the committed entry")
+          .isEqualTo("ab");
     }
   }
 
