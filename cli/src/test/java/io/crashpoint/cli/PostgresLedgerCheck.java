@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -144,21 +146,22 @@ final class PostgresLedgerCheck {
         "URL='"
             + store.readUrl().substring("jdbc:".length())
             + "&target_session_attrs=read-write'; ";
-    store.runShell(assignment + "pg_dump --format custom --file ledger.dump $URL");
+    store.runShell(assignment + readDocumentedCommand("pg_dump"));
     String laterHash = ledger.artifacts().saveArtifact(new byte[] {2});
-    store.runShell(
-        assignment
-            + """
-            set -e
-            psql -c 'CREATE TABLE later_migration (id INTEGER)' $URL
-            pg_restore --file ledger.sql ledger.dump
-            psql --single-transaction -v ON_ERROR_STOP=1 -c 'DROP OWNED BY CURRENT_USER' -f ledger.sql $URL
-            """);
+    store.runShell(assignment + "psql -c 'CREATE TABLE later_migration (id INTEGER)' $URL");
+    store.runShell(assignment + readDocumentedCommand("pg_restore"));
     assertThat(store.queryPrimary("SELECT to_regclass('later_migration') IS NULL")).isEqualTo("t");
     try (Ledger restored = Ledger.openUrl(store.readUrl())) {
       assertThat(restored.artifacts().findArtifact(hash)).isPresent();
       assertThat(restored.artifacts().findArtifact(laterHash)).isEmpty();
     }
+  }
+
+  /** Returns the manual's first code span or code block that starts with {@code program}. */
+  private static String readDocumentedCommand(String program) throws IOException {
+    String manual = Files.readString(Launcher.ROOT.resolve("docs/fleet-deployment.md"));
+    int startIndex = manual.indexOf(program + " --");
+    return manual.substring(startIndex, manual.indexOf('`', startIndex));
   }
 
   /** Retries as a coordinator does: a cold JVM can be too slow for its first connection. */

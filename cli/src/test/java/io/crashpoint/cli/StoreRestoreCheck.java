@@ -15,7 +15,6 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restarts a store with an old or empty disk. It needs the packages that .ci/fleet installs. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -315,17 +314,22 @@ final class StoreRestoreCheck {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 3})
-  void suspectsOnlyCopyThatBeganBeforeShutdown(int memberCount) throws Exception {
+  @CsvSource({"1, primary", "3, primary", "3, standby"})
+  void suspectsOnlyCopyThatBeganBeforeShutdown(int memberCount, String role) throws Exception {
     try (TestStore store = new TestStore(directory, memberCount)) {
       store.startMembers(IntStream.range(0, memberCount).toArray());
       store.waitUntilReady();
-      // A standby may stop before it has replayed the commits.
-      int primary = memberCount == 1 ? 0 : store.findRoles().primary();
+      int index = 0;
+      if (memberCount > 1) {
+        Roles roles = store.findRoles();
+        index = role.equals("primary") ? roles.primary() : roles.synchronous();
+      }
       store.commitArtifacts();
-      store.runShell("cp -a store-" + primary + "/postgres/base early-base; test -d early-base");
+      store.runShell("cp -a store-" + index + "/postgres/base early-base; test -d early-base");
       store.commitAndAudit();
-      store.stopMember(primary);
+      // The tables of a standby differ from early-base only once it has replayed the commits.
+      store.waitForReplay();
+      store.stopMember(index);
       store.runShell(
           """
           set -e
@@ -339,7 +343,7 @@ final class StoreRestoreCheck {
           %1$s whole
           %1$s torn
           """
-              .formatted(TestStore.locateScript("check-data-directory"), primary));
+              .formatted(TestStore.locateScript("check-data-directory"), index));
       assertThat(directory.resolve("whole/crashpoint.suspect")).doesNotExist();
       assertThat(directory.resolve("torn/crashpoint.suspect")).exists();
       ExpectedFailure.expectFailure(
@@ -349,23 +353,32 @@ final class StoreRestoreCheck {
     }
   }
 
-  @Test
-  void trustsCopyOfStoppedServerWithNewTimes() throws Exception {
+  /** The second case is the directory of a release before 0.4.0. */
+  @ParameterizedTest
+  @CsvSource({"true", "rm original/crashpoint.identity original/crashpoint.checksum"})
+  void trustsCopyOfStoppedServerWithNewTimes(String diskCommand) throws Exception {
     try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.stopMember(0);
       store.runShell(
           """
-          source %s
-          install -d -o postgres original
-          "${run_prefix[@]}" $postgres_bin/initdb --no-sync original
-          $deploy_directory/check-data-directory original
-          save_checksum original
-          cp -r original copy
+          set -e
+          mv store-0/postgres original
+          %s
+          sleep 1.1
+          cp -r original store-0/postgres
           sleep 0.1
-          chmod -R u+r copy/base
-          $deploy_directory/check-data-directory copy
+          chmod -R u+r store-0/postgres/base
+          %s store-0/postgres
           """
-              .formatted(TestStore.locateScript("common.sh")));
-      assertThat(directory.resolve("copy/crashpoint.suspect")).doesNotExist();
+              .formatted(diskCommand, TestStore.locateScript("check-data-directory")));
+      assertThat(directory.resolve("store-0/postgres/crashpoint.suspect")).doesNotExist();
+
+      store.runShell(
+          "rm -r store-0/postgres && cp -r original store-0/postgres && chown -R --reference=original store-0/postgres");
+      store.startMembers(0);
+      store.commitAndAudit();
     }
   }
 

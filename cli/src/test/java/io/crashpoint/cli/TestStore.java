@@ -191,6 +191,16 @@ final class TestStore implements AutoCloseable {
     assertThat(queryPrimary("SELECT hash FROM artifact").lines()).containsAll(acknowledgedHashes);
   }
 
+  /** Waits until every standby has replayed the primary's current log. */
+  void waitForReplay() throws Exception {
+    String query =
+        "SELECT count(*) FROM pg_stat_replication WHERE replay_lsn >= '%s'"
+            .formatted(queryPrimary("SELECT pg_current_wal_flush_lsn()"));
+    TestFleet.waitUntil(
+        "the standbys have replayed the log",
+        () -> queryPrimary(query).equals(Integer.toString(memberCount - 1)));
+  }
+
   void waitForLog(int index, String expected) throws Exception {
     Path log = directory.resolve("patroni-" + index + ".log");
     TestFleet.waitUntil(
