@@ -61,7 +61,9 @@ final class RequestRecorder {
       task.maxRunCount = 0;
       changedTasks.add(task);
     }
-    changedTasks.removeIf(task -> !openTasks.containsKey(task.key));
+    // Saving a task that a later request has closed would insert its row again.
+    changedTasks.removeIf(this::isClosed);
+    sessions.forEach(session -> session.preemptibleTasks.removeIf(this::isClosed));
     OpenTask.saveTasks(transaction, changedTasks);
     for (RunningCampaign campaign : campaigns.values()) {
       campaign.saveOutcomes();
@@ -109,6 +111,10 @@ final class RequestRecorder {
                     row.getBytes(6)),
             otherKeys)
         .forEach(task -> finishedTasks.put(task.key(), task));
+  }
+
+  private boolean isClosed(OpenTask task) {
+    return !openTasks.containsKey(task.key);
   }
 
   private RunningCampaign getCampaign(OpenTask task) {

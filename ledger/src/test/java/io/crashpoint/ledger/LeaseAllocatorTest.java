@@ -37,6 +37,33 @@ final class LeaseAllocatorTest extends LedgerFixture {
   }
 
   @Test
+  void preemptsNoTaskThatSameCycleFinishes() {
+    String night = submitCampaign(startSeries());
+    Lease lease = worker.exchangeTasks(2).leases().get(0);
+    submitCampaign("urgent", 1, null, listTasks(4));
+    TestWorker restarted = new TestWorker();
+    Scheduler.Cycle cycle =
+        scheduler.runCycle(
+            List.of(
+                worker.createRequest(0, false),
+                restarted.createRequest(0, false, createResult(lease, 0))),
+            List.of());
+    assertThat(cycle.responses().get(1).outcomes()).containsExactly(CompletionOutcome.STORED);
+    List<Long> openTaskIds =
+        ledger
+            .database()
+            .runTransaction(
+                transaction ->
+                    transaction.queryRows(
+                        "SELECT id FROM open_task WHERE campaign_id = ?",
+                        row -> row.getLong(1),
+                        night));
+    assertThat(openTaskIds).doesNotContain(lease.task().id());
+    assertThat(cycle.responses().get(0).stoppedTasks())
+        .containsExactly(worker.leases.get(1).getKey());
+  }
+
+  @Test
   void sharesThreadsEvenlyWithinPriority() {
     submitCampaign(startSeries());
     worker.exchangeTasks(11);
