@@ -118,6 +118,31 @@ final class PostgresLedgerCheck {
   }
 
   @Test
+  void connectsWhileCoordinatorIsPausedInItsProbe() throws Exception {
+    ledger.close();
+    try (TestFleet fleet = new TestFleet(directory);
+        Connection holder = DriverManager.getConnection(store.readUrl())) {
+      holder.createStatement().execute("SELECT pg_advisory_lock(hashtext('crashpoint probe'))");
+      Process coordinator =
+          fleet.startCommand(
+              "coordinator", "coordinator", "--data", "config/coordinator", "--port", "0");
+      TestFleet.waitUntil(
+          "the coordinator's probe waits for the lock",
+          () ->
+              holder
+                  .createStatement()
+                  .executeQuery("SELECT FROM pg_locks WHERE NOT granted")
+                  .next());
+      TestFleet.sendSignal("STOP", TestFleet.listTree(coordinator.toHandle()));
+      holder.createStatement().execute("SELECT pg_advisory_unlock_all()");
+
+      openLedger();
+      assertThat(ledger.artifacts().findArtifact(ledger.artifacts().saveArtifact(CONTENT)))
+          .isPresent();
+    }
+  }
+
+  @Test
   void failsLargeWriteToSilentServer() throws Exception {
     Future<?> write =
         startCall(

@@ -21,13 +21,16 @@ import org.postgresql.util.HostSpec;
 final class PrimaryDataSource extends PGSimpleDataSource {
   /**
    * A session that waits for its standby outlives its client. The lock leaves at most one such
-   * probe, however long the standby is absent.
+   * probe, however long the standby is absent. It is one statement in autocommit mode, so that a
+   * paused client never holds the lock.
    */
   private static final String COMMIT_PROBE =
       """
-      SET LOCAL lock_timeout = '2s';
-      SELECT pg_advisory_xact_lock(hashtext('crashpoint probe'));
-      SELECT pg_logical_emit_message(true, 'crashpoint', 'probe')
+      DO $$ BEGIN
+        SET LOCAL lock_timeout = '2s';
+        PERFORM pg_advisory_xact_lock(hashtext('crashpoint probe'));
+        PERFORM pg_logical_emit_message(true, 'crashpoint', 'probe');
+      END $$
       """;
 
   private final PostgresUrl url;
@@ -51,10 +54,7 @@ final class PrimaryDataSource extends PGSimpleDataSource {
     Connection connection = DriverManager.getConnection(formatUrl(), defaults);
     HostSpec host = getHost(connection);
     try (Statement statement = connection.createStatement()) {
-      connection.setAutoCommit(false);
       statement.execute(COMMIT_PROBE);
-      connection.commit();
-      connection.setAutoCommit(true);
       return connection;
     } catch (SQLException exception) {
       demoteHost(host);
