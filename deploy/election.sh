@@ -33,6 +33,14 @@ is_empty() {
   [[ $(call_patroni "$1" /patroni) == *'"role": "uninitialized"'* ]]
 }
 
+# query_log_removed POSITION: prints t if the primary has removed the log that follows POSITION, f if it
+# has not, and nothing without a primary.
+query_log_removed() {
+  query_primary "
+    SELECT substr(pg_walfile_name('$1'::pg_lsn + 1), 9) < min(substr(name, 9)) FROM pg_ls_waldir()
+    WHERE name ~ '^[0-9A-F]{24}$'" 2>/dev/null
+}
+
 # write_state INDEX START_TIME STATE
 write_state() {
   local directory

@@ -1,0 +1,101 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.cli.TestStore.Roles;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Restarts a former primary whose log diverges. It needs the packages that .ci/fleet installs. */
+@Execution(ExecutionMode.CONCURRENT)
+final class StoreRewindCheck {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @Test
+  void keepsRewoundDirectoryWhilePrimaryHasItsLog() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int formerPrimary = replacePrimary(store).primary();
+      store.startMembers(formerPrimary);
+      store.waitForLog(formerPrimary, "pg_rewind exit code=0");
+      store.waitUntilReady();
+      Path memberDirectory = directory.resolve("store-" + formerPrimary);
+      TestFleet.waitUntil(
+          "the rewind is complete",
+          () -> Files.notExists(memberDirectory.resolve("postgres/crashpoint.rewound")));
+      assertThat(memberDirectory.resolve("postgres.damaged")).doesNotExist();
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void clonesRewoundMemberWhoseLogWasRemoved() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int formerPrimary = replacePrimary(store).primary();
+      removeCurrentSegment(store);
+      store.startMembers(formerPrimary);
+      store.waitForLog(formerPrimary, "pg_rewind exit code=0");
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void electsPrimaryIfAllMembersStopRightAfterRewind() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = replacePrimary(store);
+      removeCurrentSegment(store);
+      store.runShell(
+          """
+          source %s
+          load_store config/store
+          cd store-%d
+          PGPASSWORD=$superuser_password HOME=$PWD "${run_prefix[@]}" $postgres_bin/pg_rewind -D postgres \\
+            --source-server "postgresql://postgres@$(list_addresses 2)/postgres?target_session_attrs=read-write"
+          """
+              .formatted(TestStore.locateScript("common.sh"), roles.primary()));
+      store.killMembers(roles.synchronous(), roles.asynchronous());
+      store.startMembers(0, 1, 2);
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  /** Kills the primary with log that no standby has, and returns the roles before that. */
+  private static Roles replacePrimary(TestStore store) throws Exception {
+    Roles roles = store.startStore();
+    store.runShell(
+        "kill -STOP "
+            + store.queryPrimary("SELECT string_agg(pid::text, ' ') FROM pg_stat_replication"));
+    store.queryPrimary("SET synchronous_commit = local; CREATE TABLE unreplicated ()");
+    store.killMembers(roles.primary());
+    store.commitAndAudit();
+    return roles;
+  }
+
+  /** Has the effect of writing more log than wal_keep_size. */
+  private static void removeCurrentSegment(TestStore store) throws Exception {
+    String query =
+        "SELECT count(*) FROM pg_ls_waldir() WHERE name = '%s'"
+            .formatted(store.queryPrimary("SELECT pg_walfile_name(pg_current_wal_lsn())"));
+    assertThat(store.queryPrimary(query)).isEqualTo("1");
+    store.queryPrimary("ALTER SYSTEM SET wal_keep_size = 0");
+    store.queryPrimary("SELECT pg_reload_conf()");
+    TestFleet.waitUntil(
+        "Patroni has dropped the former primary's slot",
+        () -> store.queryPrimary("SELECT bool_and(active) FROM pg_replication_slots").equals("t"));
+    TestFleet.waitUntil(
+        "the primary has removed the segment",
+        () -> {
+          store.queryPrimary("SELECT pg_switch_wal(); CHECKPOINT");
+          return store.queryPrimary(query).equals("0");
+        });
+    store.queryPrimary("ALTER SYSTEM RESET wal_keep_size");
+    store.queryPrimary("SELECT pg_reload_conf()");
+  }
+}
