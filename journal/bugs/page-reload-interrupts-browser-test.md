@@ -14,4 +14,5 @@ The pages of a running fleet reload themselves every 5 seconds. That reload race
 
 ## Fix
 
-The test cancels the reloads that a page starts itself, and asserts that the list requests one.
+The tab that the test navigates cancels its reloads. That alone left real reloads untested. So other tabs are opened once,
+and must follow the list and a campaign through their own reloads.

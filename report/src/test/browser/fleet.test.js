@@ -45,15 +45,26 @@ environment.CRASHPOINT_TOKEN = fs.readFileSync(tokenFile, "utf8").trim();
 const coordinators = ["--coordinator", urls.join(",")];
 const worker = startCommand("worker", "--threads", "1", "--data", path.join(outputRoot, "worker"), ...coordinators);
 const browser = await launchBrowser();
-const page = await browser.newPage({ httpCredentials: { username: "", password: environment.CRASHPOINT_TOKEN } });
+const httpCredentials = { username: "", password: environment.CRASHPOINT_TOKEN };
+const page = await browser.newPage({ httpCredentials });
 // A page's periodic reload would interrupt `goto`, or replace the document during an assertion.
 await page.addInitScript(() => {
   navigation.addEventListener("navigate", (event) => {
     if (event.userInitiated || event.destination.url !== location.href) return;
     event.preventDefault();
-    window.reloadRequested = true;
   });
 });
+
+/** Opens `url` once in a tab of its own, which then changes only through its periodic reloads. */
+async function openReloadingPage(url) {
+  const reloadingPage = await browser.newPage({ httpCredentials });
+  await reloadingPage.goto(url);
+  return reloadingPage;
+}
+
+function waitForReloadedText(reloadingPage, selector, pattern) {
+  return reloadingPage.locator(selector, { hasText: pattern }).waitFor({ timeout: TIMEOUT_MILLIS });
+}
 
 /** Starts `crashpoint check`, and returns it with the address that it prints. */
 async function submitCampaign(name, ...args) {
@@ -80,14 +91,16 @@ async function saveScreenshots(name) {
 test("fleet up prints the address of the list, which is empty", async () => {
   await waitForText(fleet.output.match(/campaigns are at (\S+)/)[1], "#fleet-size", /^1 worker/);
   assert.match(await page.innerText("main"), /no campaign/);
-  await waitUntil("the list requests its reload", () => page.evaluate(() => window.reloadRequested));
   assert.equal((await page.goto(`${urls[0]}/campaigns/%3Cimg%20id=injected%3E`)).status(), 404);
   assert.match(await page.innerText("header"), /<img id=injected>/);
 });
 
 test("a finished campaign shows its verdict and report on every coordinator", async () => {
+  const listPage = await openReloadingPage(urls[0]);
   const { check, id } = await submitCampaign("finished", "--runs", "20");
   assert.equal(await check.exit, 0, check.output);
+  await waitForReloadedText(listPage, `#campaign-${id}`, /pass/);
+  await listPage.close();
   for (const url of urls) {
     await page.goto(url);
     await page.getByText(id).click();
@@ -138,6 +151,9 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   assert.equal(await page.textContent("#state"), "running");
   assert.match(await page.textContent("#time-left"), /^about /);
   await saveScreenshots("running");
+  const failedIndex = urls.findIndex((candidate) => url.startsWith(`${candidate}/`));
+  const survivorUrl = `${urls[1 - failedIndex]}/campaigns/${id}`;
+  const campaignPage = await openReloadingPage(survivorUrl);
 
   worker.child.kill("SIGSTOP");
   await waitForText(url, "#stall", /No worker .* is in contact/);
@@ -147,19 +163,21 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   await page.goto(urls[0]);
   assert.match(await page.innerText(`#campaign-${id}`), /stalled.*No worker/is);
   await saveScreenshots("list");
+  await waitForReloadedText(campaignPage, "#state", /^stalled$/);
 
-  const failedIndex = urls.findIndex((candidate) => url.startsWith(`${candidate}/`));
-  const survivorUrl = `${urls[1 - failedIndex]}/campaigns/${id}`;
   process.kill(processes.find(({ name }) => name === `coordinator-${failedIndex}`).pid, "SIGKILL");
   await page.goto(survivorUrl);
   assert.deepEqual(await page.locator("#state, #runs").allTextContents(), ["stalled", stalledRuns]);
   worker.child.kill("SIGCONT");
   await waitForText(survivorUrl, "#runs", new RegExp(`^(?!${stalledRuns})\\d`));
   await waitForText(survivorUrl, "#state", /^running$/);
+  await waitForReloadedText(campaignPage, "#state", /^running$/);
 
   assert.equal(await startCommand("fleet", "cancel", id, ...coordinators).exit, 0);
   await waitForText(survivorUrl, "#stop-cause", /was cancelled/);
   assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["cancelled"]);
   await saveScreenshots("cancelled");
+  await waitForReloadedText(campaignPage, "#stop-cause", /was cancelled/);
+  await campaignPage.close();
   assert.equal(await check.exit, 3, check.output);
 });
