@@ -19,3 +19,5 @@ script: not in a finding file, nor in a run with a random fault or a fault of th
 The stall is recorded for the run, and makes any run without a violation inconclusive. If any timing of a `no-progress`
 finding stalls, the finding is `not-reproduced` and the campaign is incomplete. Each message names the setting.
 A first attempt kept the finding in the baseline, but the campaign still passed.
+
+With the fix reverted, both cases of the `BaselineIT` test fail: `replay` prints `pass`.

@@ -26,3 +26,9 @@ an upgrade a bundled target looks like a fixed library. Restoring the old hash o
 
 `.ci/previous-release` once accepted either verdict for every S2 file, and tried 50 seeds. It now requires the violation from the
 unchanged file of 0.3.0. For that of 0.2.0, the pass is an expected failure, and one fixed seed must show the bug.
+
+A further attempt tried other timings of every file, and answered "inconclusive" if one broke any rule. The S2 file then no longer passed.
+But of four passing SOFAJRaft runs that `--print-scenario` had written, one became inconclusive, and three took over 45 s on busy cores.
+It was dropped, because `replay` must give a run the verdict that its campaign gave it.
+
+Release 0.3.0 also passes the S2 file of 0.2.0. `check` of that file, which searches beyond the one run, had 16 violations in its first 121 runs.
