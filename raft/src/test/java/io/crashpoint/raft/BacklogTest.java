@@ -180,6 +180,23 @@ class BacklogTest {
   }
 
   @Test
+  void followerCatchesUpAfterItsLogWasSlow() throws IOException {
+    RaftSettings settings =
+        new RaftSettings(200, 1 << 20, 2, 0, 4, 2, 10, 100, 1000, true, 4 * ENTRY_BYTES);
+    cluster = TestCluster.startServing(directory, settings, 3, 3);
+    TestCluster.Member follower = cluster.getMember(C);
+    follower.logDelayMillis = 20;
+    proposeCommands(50);
+    follower.logDelayMillis = 0;
+    follower.snapshotDelayMillis = 100;
+
+    proposeCommands(500);
+
+    assertThat(follower.installCount).isBetween(1, 3);
+    assertThat(follower.durableIndex).isGreaterThan(cluster.getMember(A).durableIndex - 4);
+  }
+
+  @Test
   void followerWithSlowStateMachineStopsReceiving() throws IOException {
     cluster = TestCluster.startServing(directory, SETTINGS.withSnapshotPolicy(0, 0), 3, 3);
     cluster.getMember(C).applyDelayMillis = 2000;
