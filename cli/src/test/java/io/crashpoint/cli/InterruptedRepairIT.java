@@ -11,6 +11,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The bundled library restarts after power losses during the repair of its log. */
@@ -33,16 +34,46 @@ class InterruptedRepairIT {
            kind: power-loss, loss: garbage-tail}
       """;
 
+  /** The short write changes no byte of its slot, so recovery cannot see that it is unsynced. */
+  private static final String UNSYNCED_SLOT_SCRIPT =
+      """
+      cluster: {voters: 1}
+      traffic: {clients: 1, read_percent: 0}
+      disk: {model: torn}
+      library: {segment_bytes: 65536}
+      steps: [{elect: A}, {write: 5}, {wait: 2s}]
+      addressed_faults:
+        - {node: A, incarnation: 1, phase: leader, role: acknowledged-index, call: write,
+           occurrence: 3, kind: short-write}
+        - {node: A, incarnation: 1, phase: leader, role: acknowledged-index, call: write,
+           occurrence: 4, kind: process-kill}
+        - {node: A, incarnation: 2, phase: recovery, role: "#1426", call: data-sync, occurrence: 1,
+           kind: power-loss, loss: "random:%d"}
+      """;
+
   @Test
   void restartsAfterTwoTornRepairs() {
+    List<String> scripts = new ArrayList<>();
+    for (int seed = 0; seed < 40; seed++) {
+      for (String call : List.of("truncate", "data-sync")) {
+        scripts.add(SCRIPT.formatted(seed, call));
+      }
+    }
+
+    assertNoViolation(scripts);
+  }
+
+  @Test
+  void restartsAfterTornRepairBesideUnsyncedSlot() {
+    assertNoViolation(IntStream.range(0, 500).mapToObj(UNSYNCED_SLOT_SCRIPT::formatted).toList());
+  }
+
+  private static void assertNoViolation(List<String> scripts) {
     List<RunOutcome> outcomes = new ArrayList<>();
     try (Build build = Build.loadBuild(TargetBundle.locate(Main.getHome(), "raft", List.of()))) {
-      for (int seed = 0; seed < 40; seed++) {
-        for (String call : List.of("truncate", "data-sync")) {
-          Scenario scenario =
-              build.createScenario(ConfigReader.parse("script.yaml", SCRIPT.formatted(seed, call)));
-          outcomes.add(Simulation.runScenario(build.target(), scenario, RunListener.NONE));
-        }
+      for (String script : scripts) {
+        Scenario scenario = build.createScenario(ConfigReader.parse("script.yaml", script));
+        outcomes.add(Simulation.runScenario(build.target(), scenario, RunListener.NONE));
       }
     }
 

@@ -155,7 +155,7 @@ final class AcknowledgedIndexFile {
     return buffer.flip();
   }
 
-  private void syncContent() throws IOException {
+  void syncContent() throws IOException {
     getChannel().force(false);
   }
 
