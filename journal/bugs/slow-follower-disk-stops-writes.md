@@ -16,5 +16,12 @@ A leader paces proposals by the progress of a peer for which it keeps `maxBacklo
 ## Fix
 
 An attempt dropped those entries instead of pacing. A slow follower then needed one snapshot after another
-(`BacklogTest.followerCatchesUpIfBacklogFillsDuringFirstChunk`). A minimum rate, which needs a larger memory bound, was not tried.
+(`BacklogTest.followerCatchesUpIfBacklogFillsDuringFirstChunk`).
+
+A second attempt stopped pacing for a peer that compaction had overtaken while it answered, until it had caught up. The repro then passed.
+But a follower whose disk was slow for only half a second installed seven snapshots in the next five
+(`BacklogTest.followerCatchesUpAfterItsLogWasSlow`), and three other cases of catching up failed. It was undone.
+
+With bounded memory, a follower that is slower than the writes either slows them or never catches up. The leader cannot tell
+a slow period from a slow disk. A minimum rate was not tried: with twice the memory, it would admit about 10 of those 170 puts a second.
 Stopping the slow member ends the refusals.
