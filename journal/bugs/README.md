@@ -300,6 +300,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
+| [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
 | [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
