@@ -1,5 +1,6 @@
 package io.crashpoint.disk;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
@@ -16,8 +17,11 @@ public interface DiskChannel {
   /** Makes this channel ignore interrupts, as the JDK's file streams do. */
   FileChannel disableInterrupts();
 
-  /** Returns an interruptible channel of the same descriptor. Closing either closes both. */
-  FileChannel getInterruptibleChannel();
+  /**
+   * Returns an interruptible channel of the same descriptor. Closing this channel closes that one,
+   * and closing that one closes {@code owner}.
+   */
+  FileChannel getInterruptibleChannel(Closeable owner);
 
   /** Returns a channel that makes the calls of this one on {@code executor}. */
   AsynchronousFileChannel toAsynchronousChannel(Executor executor);

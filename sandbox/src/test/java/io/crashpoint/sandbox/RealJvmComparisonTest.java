@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.sandbox.fixture.DivergingLibrary;
 import io.crashpoint.sandbox.fixture.InitializingLibrary;
 import io.crashpoint.sandbox.fixture.PlatformLibrary;
+import io.crashpoint.sandbox.fixture.RareCallLibrary;
 import io.crashpoint.sandbox.fixture.SchedulingLibrary;
 import io.crashpoint.sandbox.fixture.SemanticsLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs programs on the real JDK and in the sandbox. .ci/file-calls repeats this test on JDK 25. */
@@ -170,16 +172,9 @@ class RealJvmComparisonTest {
       strings = {
         "compareSingletonOfEnum",
         "findNameThatEnumStored",
-        "testForSecureDirectoryStream",
-        "closeChannelOfStream",
-        "deserializeMethodReference",
         "serializeHashMap",
         "findEqualListOfEnums",
-        "readLinesWhileInterrupted",
-        "concatenateLockedBuffer",
-        "iterateLockedStack",
         "copyTruncatedMapping",
-        "recurseOnLargeStack",
         "advanceLoopInSynchronizingCallee"
       })
   void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
@@ -206,14 +201,42 @@ class RealJvmComparisonTest {
     }
   }
 
-  /** See journal/bugs/freed-direct-buffer-breaks-replay.md. */
   @Test
-  void failsToReplayReadOfFreedBufferBecauseOfOpenBug() {
-    String methodName = "DivergingLibrary.readFreedBuffers";
-    List<ByteBuffer> retainedBuffers = new ArrayList<>();
-    Object expected = new FixtureNode(1).callMethod(threadedTarget, methodName, retainedBuffers);
-    Object actual = new FixtureNode(1).callMethod(threadedTarget, methodName, retainedBuffers);
-    expectMismatch(methodName, actual, expected);
+  void overwritesFreedBuffersWithConstant() {
+    assertThat(
+            new FixtureNode(1)
+                .callMethod(threadedTarget, "RareCallLibrary.readFreedBuffers", new ArrayList<>()))
+        .isEqualTo(Collections.nCopies(100, 0xDDDDDDDDDDDDDDDDL).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "testForSecureDirectoryStream",
+        "closeChannelOfStream",
+        "readLinesWhileInterrupted",
+        "concatenateLockedBuffer",
+        "iterateLockedStack",
+        "freeSlice"
+      })
+  void returnsResultOfRareCall(String methodName, @TempDir Path directory) throws Exception {
+    assertThat(new FixtureNode(1).callMethod(threadedTarget, "RareCallLibrary." + methodName, "/"))
+        .isEqualTo(
+            RareCallLibrary.class
+                .getMethod(methodName, String.class)
+                .invoke(null, directory.toString()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "deserializeMethodReference, InvalidObjectException",
+    "recurseOnLargeStack, stackSize"
+  })
+  void reportsEscapeForRareCall(String methodName, String cause) {
+    assertThatThrownBy(
+            () ->
+                new FixtureNode(1).callMethod(threadedTarget, "RareCallLibrary." + methodName, "/"))
+        .hasMessageContainingAll("escapes the simulation", cause);
   }
 
   /** See journal/bugs/library-hash-is-equal-after-restart.md. */

@@ -63,6 +63,7 @@ public abstract class AbstractThreadBuilder<B extends ThreadBuilder> implements 
     private @Nullable SimulatedThreadGroup group;
     private @Nullable Boolean isDaemon;
     private int priority;
+    private long stackSize;
 
     @Override
     OfPlatform getSelf() {
@@ -73,7 +74,11 @@ public abstract class AbstractThreadBuilder<B extends ThreadBuilder> implements 
     SimulatedThread createThread(Runnable task, @Nullable String name, boolean inherits) {
       SimulatedThread thread =
           new SimulatedThread(
-              group, task, name == null ? SimulatedThread.generateName() : name, 0, inherits);
+              group,
+              task,
+              name == null ? SimulatedThread.generateName() : name,
+              stackSize,
+              inherits);
       if (isDaemon != null) {
         thread.setDaemon(isDaemon);
       }
@@ -103,6 +108,7 @@ public abstract class AbstractThreadBuilder<B extends ThreadBuilder> implements 
 
     @Override
     public OfPlatform stackSize(long byteCount) {
+      stackSize = byteCount;
       return this;
     }
   }

@@ -5,12 +5,18 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the monitor instructions, {@code wait} and {@code notify}, and guards handlers. */
 public final class MonitorCalls {
+  private static final Set<String> SYNCHRONIZED_ITERATOR_METHODS =
+      Set.of("next", "previous", "add", "set", "remove", "forEachRemaining");
+
   private MonitorCalls() {}
 
   public static void enterMonitor(Object object) {
@@ -34,6 +40,33 @@ public final class MonitorCalls {
       enterMonitor(receiver);
       exitMonitor(receiver);
     }
+  }
+
+  /** Returns a {@code type} that calls {@code iterator} with the monitor of {@code collection}. */
+  @SuppressWarnings("ReferenceEquality")
+  public static Object synchronizeIterator(Object iterator, Object collection, Class<?> type) {
+    return Proxy.newProxyInstance(
+        MonitorCalls.class.getClassLoader(),
+        new Class<?>[] {type},
+        (proxy, method, arguments) -> {
+          boolean isSynchronized = SYNCHRONIZED_ITERATOR_METHODS.contains(method.getName());
+          if (isSynchronized) {
+            enterMonitor(collection);
+          }
+          try {
+            return switch (method.getName()) {
+              case "equals" -> proxy == arguments[0];
+              case "hashCode" -> 0;
+              default -> method.invoke(iterator, arguments);
+            };
+          } catch (InvocationTargetException exception) {
+            throw exception.getTargetException();
+          } finally {
+            if (isSynchronized) {
+              exitMonitor(collection);
+            }
+          }
+        });
   }
 
   /** Enters a monitor in a class whose static fields parallel simulations share. */
@@ -97,6 +130,7 @@ public final class MonitorCalls {
   public static boolean shouldSkipHandler(Throwable exception) {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     UnsupportedCalls.checkCaught(exception);
+    SimulatedThread.checkStackOverflow(exception);
     if (scheduler != null && exception instanceof OutOfMemoryError) {
       scheduler.getHost().reportUncaughtException("", exception);
     }

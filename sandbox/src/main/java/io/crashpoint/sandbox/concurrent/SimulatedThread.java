@@ -21,6 +21,7 @@ public class SimulatedThread implements Runnable {
   public static final int MAX_PRIORITY = Thread.MAX_PRIORITY;
 
   private static final int MAX_NANOS = 999_999;
+  private static final long DEFAULT_STACK_BYTES = 1 << 20;
 
   /** Null if the thread was created outside a node, and so can never start. */
   final @Nullable ScheduledThread scheduled;
@@ -30,6 +31,7 @@ public class SimulatedThread implements Runnable {
   private SimulatedThreadGroup group = SimulatedThreadGroup.MAIN;
   private String name;
   private int priority = NORM_PRIORITY;
+  private long stackSize;
   private boolean daemon;
   private boolean virtual;
   private boolean started;
@@ -88,6 +90,7 @@ public class SimulatedThread implements Runnable {
     this.group = group == null ? parent.group : group;
     this.task = task;
     this.name = Objects.requireNonNull(name);
+    this.stackSize = stackSize;
     daemon = parent.daemon;
     priority = parent.priority;
     contextClassLoader = parent.contextClassLoader;
@@ -103,6 +106,17 @@ public class SimulatedThread implements Runnable {
     this.name = name;
     this.started = started;
     task = null;
+  }
+
+  /**
+   * Reports an escape if {@code exception} may be due to the running thread's ignored stack size.
+   */
+  static void checkStackOverflow(Throwable exception) {
+    if (exception instanceof StackOverflowError
+        && currentThread().stackSize > DEFAULT_STACK_BYTES) {
+      Escapes.reportEscape(
+          "a stack overflow in a thread whose stackSize is not simulated; limit the recursion");
+    }
   }
 
   static String generateName() {

@@ -66,12 +66,15 @@ public final class MappedFiles {
   }
 
   /**
-   * Unmaps a mapped {@code buffer}. Returns what {@code Unsafe.invokeCleaner} should free instead.
+   * Unmaps or frees {@code buffer}. Returns what {@code Unsafe.invokeCleaner} should free instead.
    */
   public static ByteBuffer unmapBuffer(ByteBuffer buffer) {
-    boolean isMapped =
-        buffer.isDirect() && (buffer.capacity() == 0 || getMappedBuffers().unmapBuffer(buffer));
-    return isMapped ? ByteBuffer.allocateDirect(0) : buffer;
+    boolean isFreed =
+        buffer.isDirect()
+            && (buffer.capacity() == 0
+                || getMappedBuffers().unmapBuffer(buffer)
+                || DirectBuffers.freeBuffer(buffer));
+    return isFreed ? ByteBuffer.allocateDirect(0) : buffer;
   }
 
   /** Returns the arguments with which to invoke {@code method} by reflection. */

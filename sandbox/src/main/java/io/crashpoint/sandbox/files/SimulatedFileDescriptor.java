@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskChannel;
 import io.crashpoint.sandbox.runtime.Escapes;
+import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -54,11 +55,11 @@ public final class SimulatedFileDescriptor {
     }
   }
 
-  FileChannel getChannel() {
+  FileChannel getChannel(Closeable owner) {
     if (channel == null) {
       throw Escapes.blockEscape("a channel of a descriptor that is not a file; use its stream");
     }
-    return ((DiskChannel) channel).getInterruptibleChannel();
+    return ((DiskChannel) channel).getInterruptibleChannel(owner);
   }
 
   FileChannel requireChannel() throws IOException {

@@ -30,7 +30,7 @@ public class SimulatedFileInputStream extends InputStream {
   }
 
   public FileChannel getChannel() {
-    return descriptor.getChannel();
+    return descriptor.getChannel(this);
   }
 
   @Override

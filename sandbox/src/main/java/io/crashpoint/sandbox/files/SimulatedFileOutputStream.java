@@ -43,7 +43,7 @@ public class SimulatedFileOutputStream extends OutputStream {
   }
 
   public FileChannel getChannel() {
-    return descriptor.getChannel();
+    return descriptor.getChannel(this);
   }
 
   @Override

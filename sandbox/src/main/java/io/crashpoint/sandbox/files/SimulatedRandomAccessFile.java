@@ -75,7 +75,7 @@ public class SimulatedRandomAccessFile implements DataInput, DataOutput, Closeab
   }
 
   public final FileChannel getChannel() {
-    return descriptor.getChannel();
+    return descriptor.getChannel(this);
   }
 
   public long getFilePointer() throws IOException {

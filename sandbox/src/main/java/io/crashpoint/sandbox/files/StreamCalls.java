@@ -1,16 +1,21 @@
 package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskChannel;
+import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.sandbox.runtime.Overrides;
 import io.crashpoint.sandbox.runtime.Replaces;
+import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.channels.WritableByteChannel;
@@ -22,6 +27,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Replaces the bulk methods of {@link InputStream} and {@link Files}, whose buffer sizes differ
@@ -64,6 +71,36 @@ public final class StreamCalls {
   @Replaces(Files.class)
   public static String readString(Path path, Charset charset) throws IOException {
     return charset.newDecoder().decode(ByteBuffer.wrap(readAllBytes(path))).toString();
+  }
+
+  @Replaces(Files.class)
+  public static Stream<String> lines(Path path) throws IOException {
+    return lines(path, StandardCharsets.UTF_8);
+  }
+
+  /** On the default file system, the JDK reads three charsets through an interruptible channel. */
+  @Replaces(Files.class)
+  @SuppressWarnings("StreamResourceLeak") // The caller closes the stream.
+  public static Stream<String> lines(Path path, Charset charset) throws IOException {
+    if (!(path.getFileSystem() instanceof DiskFileSystem)
+        || !Set.of(StandardCharsets.UTF_8, StandardCharsets.ISO_8859_1, StandardCharsets.US_ASCII)
+            .contains(charset)) {
+      return Files.lines(path, charset);
+    }
+    BufferedReader reader =
+        new BufferedReader(
+            new InputStreamReader(
+                Channels.newInputStream(FileChannel.open(path)), charset.newDecoder()));
+    return reader
+        .lines()
+        .onClose(
+            () -> {
+              try {
+                reader.close();
+              } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+              }
+            });
   }
 
   @Replaces(InputStream.class)

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.relocation;
 
+import io.crashpoint.sandbox.concurrent.MonitorCalls;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.HashSet;
 import java.util.Set;
@@ -160,6 +161,18 @@ public final class SynchronizedSubclasses {
     emitMonitorCode(code, subclass, usesLockField, Opcodes.MONITORENTER);
     Label start = code.mark();
     emitSuperCall(code, subclass, method);
+    if (method.desc.matches(".*\\)Ljava/util/(List)?Iterator;")) {
+      Type iteratorType = Type.getReturnType(method.desc);
+      code.loadThis();
+      code.push(iteratorType);
+      code.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          Type.getInternalName(MonitorCalls.class),
+          "synchronizeIterator",
+          "(Ljava/lang/Object;Ljava/lang/Object;Ljava/lang/Class;)Ljava/lang/Object;",
+          false);
+      code.checkCast(iteratorType);
+    }
     Label end = code.mark();
     emitMonitorCode(code, subclass, usesLockField, Opcodes.MONITOREXIT);
     code.returnValue();

@@ -77,6 +77,14 @@ public final class SimulatedProvider extends FileSystemProvider {
     }
   }
 
+  private boolean resolvesTo(Path path, Location location) {
+    try {
+      return location.requireInode().equals(resolvePath(path).inode());
+    } catch (IOException missingParent) {
+      return false;
+    }
+  }
+
   void updateAttributes(Path path, UnaryOperator<Attributes> update) throws IOException {
     getCalls(path).updateAttributes(resolvePath(path), update);
   }
@@ -140,7 +148,11 @@ public final class SimulatedProvider extends FileSystemProvider {
     List<Path> entries =
         getCalls(directory).listNames(location).stream().map(directory::resolve).toList();
     return new SimulatedDirectoryStream(
-        getCalls(directory).openListedDirectory(location), entries, filter);
+        directory,
+        () -> resolvesTo(directory, location),
+        getCalls(directory).openListedDirectory(location),
+        entries,
+        filter);
   }
 
   @Override
