@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: campaigns on [Ratis](../new-user-trial.md) and [SOFAJRaft](../sofajraft-and-jgroups-targets.md)
-- Test: none, because neither case was reproduced
+- Test: `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft
 
 ## Symptom
 
@@ -15,8 +15,19 @@ gave exactly the wrong digest. For SOFAJRaft, a race in class initialization fit
 
 ## Fix
 
-Both races were removed. The bug counts as open because neither cure was shown. A campaign repeats a sample of its runs, and replays
+Both races were removed. The bug counts as open because the cure for SOFAJRaft was not shown. A campaign repeats a sample of its runs, and replays
 each finding in a fresh JVM.
 
-An independent model tester failed to reproduce it on 0.3.0. 24 cold campaigns of 24 runs, with 3 parallel tasks, had the results of one
-thread (Ratis, SOFAJRaft and jgroups-raft; JDK 17 and 25). That is too few to exclude a rare race.
+An independent model tester failed to reproduce it with 24 cold campaigns. Different runs seldom reach a shared object together.
+Four equal runs in a new class loader do, because they wait for the same classes. `ColdStartIT` uses that. These figures are from three cores:
+
+| Code | JDK | Target | Runs | With another digest |
+|---|---|---|---|---|
+| With the yield, and without the lock on `LoggerFactory` | 25 | Ratis | 144 | 9 |
+| The same | 25 | SOFAJRaft | 144 | 0 |
+| With the yield | 17 | Ratis | 64 | 1 |
+| Without that lock | 17 | Ratis | 64 | 0 |
+| Unchanged, in 20 JVMs | 25 | Both | 320 | 0 |
+| Unchanged, in 50 JVMs, with a longer script | 17 | All five third-party targets | 600 | 0 |
+
+So the yield explains Ratis. One execution of `ColdStartIT` would often miss it; `-Dcrashpoint.loaderCount=50` repeats the race.

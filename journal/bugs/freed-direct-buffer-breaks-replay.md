@@ -1,8 +1,8 @@
 # Two runs on Ratis 3.1.0 did not replay
 
-- State: open
+- State: fixed
 - Found by: [a benchmark](../second-upstream-score.md)
-- Test: `RealJvmComparisonTest.failsToReplayReadOfFreedBufferBecauseOfOpenBug`
+- Test: `RealJvmComparisonTest.overwritesFreedBuffersWithConstant`
 
 ## Symptom
 
@@ -15,6 +15,8 @@ That explains one run. The other is unexplained.
 
 ## Fix
 
-None. `MappedFiles.unmapBuffer` could overwrite a freed buffer and leave it to the collector. That delays the release of all direct
-memory, and was not measured on a worker of 4 GiB. It would also have to tell a slice from its parent, since `invokeCleaner`
-refuses a slice; no public method does that. The bundled release of Ratis flushes first.
+`invokeCleaner` overwrites a buffer with a constant, and leaves it to the collector. Keeping its content would replay too, but hide the library's bug.
+`Unsafe` reads the buffer's private cleaner, so a slice is still refused.
+
+Direct memory is now released later. Over 300 runs of Ratis with six clean stops each, on three threads, the peak resident size went from 1,072 to
+1,095 MiB (one measurement each). The two original runs were not repeated, and a scripted stop of 3.1.0 did not reach the bug.

@@ -18,8 +18,10 @@ The sandbox replaces those collections with renamed copies, to make their order 
 
 ## Fix
 
-None; the test is expected to fail. Two designs were rejected without being built:
+None; the test is expected to fail. A `writeReplace` gives the right class, but deserialization then creates real tables. Their order with
+enum keys differs between JVMs, so findings would stop replaying. Two ways to get the copies back were tried in a prototype, and both corrupt data:
 
-- Renaming in `writeClassDescriptor` would write `HashMap` twice, because each copy extends the real class.
-- A `writeReplace` that returns the real class would make deserialization create real tables. Their order with enum keys differs between JVMs,
-  so findings would stop replaying.
+- `resolveObject` converts the table too late for a cycle, so the reference inside the table keeps the unconverted one.
+- `readClassDescriptor` also replaces the superclass of `LinkedHashMap`, which was then read as empty.
+
+Renaming in `writeClassDescriptor` would write `HashMap` twice, because each copy extends the real class.
