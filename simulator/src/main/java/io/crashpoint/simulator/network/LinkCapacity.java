@@ -16,11 +16,20 @@ final class LinkCapacity {
   private final long appendBytes;
   private final long[] busyUntilMicros;
 
+  /** A longer transmission can delay heartbeats until an election starts. */
+  private final long maxTransmissionMicros;
+
+  private long slowTransmissionEndMicros;
+
   LinkCapacity(RunContext context, int linkCount) {
     this.context = context;
     bytesPerSecond = context.getSetting(Setting.BANDWIDTH);
     appendBytes = context.getSetting(Setting.VALUE_BYTES) / 2;
     busyUntilMicros = new long[linkCount];
+    maxTransmissionMicros =
+        Math.max(
+            context.getMicros(Setting.ELECTION_TIMEOUT) / 2,
+            context.getMicros(Setting.HEARTBEAT_INTERVAL));
   }
 
   /** Queues {@code packet} on {@code link}; returns the time at which its last byte leaves. */
@@ -34,10 +43,17 @@ final class LinkCapacity {
           case APPEND_REQUEST -> appendBytes;
           default -> 0;
         };
-    busyUntilMicros[link] =
-        Math.max(busyUntilMicros[link], departureMicros)
-            + (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
+    long transmissionMicros = (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
+    busyUntilMicros[link] = Math.max(busyUntilMicros[link], departureMicros) + transmissionMicros;
+    if (transmissionMicros > maxTransmissionMicros) {
+      slowTransmissionEndMicros = Math.max(slowTransmissionEndMicros, busyUntilMicros[link]);
+    }
     return busyUntilMicros[link];
+  }
+
+  /** Returns when the last transmission above {@link #maxTransmissionMicros} ends, or 0. */
+  long getSlowTransmissionEndMicros() {
+    return slowTransmissionEndMicros;
   }
 
   private long estimateChunkBytes() {
