@@ -45,7 +45,10 @@ final class LifecycleGenerator {
     this.steps = steps;
     this.voterChanges = voterChanges;
     changeableChoices = profile.listChangeableChoices(settings);
-    cleanStops = profile.target().getCapabilities().contains(Capability.CLEAN_STOP);
+    cleanStops =
+        profile.target().getCapabilities().contains(Capability.CLEAN_STOP)
+            && (profile.isPermitted(Setting.CLEAN_STOPS)
+                || !profile.profile().choices().containsKey(Setting.CLEAN_STOPS));
     voterChangesPermitted = profile.isPermitted(Setting.VOTER_CHANGES);
     latentDamage =
         settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(Setting.INSTALLS);

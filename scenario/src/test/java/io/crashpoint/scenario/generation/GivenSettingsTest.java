@@ -57,6 +57,12 @@ class GivenSettingsTest {
   }
 
   @Test
+  void noStepIsACleanStopIfTheirCountIsZero() {
+    assertThat(listSteps("faults: {clean_stops: 0}").filter(Step.Stop.class::isInstance).count())
+        .isZero();
+  }
+
+  @Test
   void noStepHasAFaultWhoseCountIsZero() {
     assertThat(
             listSteps("faults: {crashes: 0, io_errors: 0, slow_calls: 0}")
