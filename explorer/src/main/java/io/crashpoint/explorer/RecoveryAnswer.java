@@ -14,4 +14,11 @@ public record RecoveryAnswer(
   /** The node was restarted, but failed before any recovery finished. */
   public static final RecoveryAnswer START_REFUSED =
       new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "none (start refused)");
+
+  /**
+   * A step replaced the disk before any recovery finished, and recovery alone from that disk fails
+   * or breaks a promise.
+   */
+  public static final RecoveryAnswer DISK_REPLACED =
+      new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "unknown (disk replaced)");
 }

@@ -15,7 +15,7 @@ import java.util.TreeSet;
  * @param runCount one for each class of loss, and for each second crash that the cluster ran
  * @param histories "old", "new" or both
  * @param configurations the voter sets that were recovered, and an entry for an excused refusal to
- *     start
+ *     start or for a suspect disk that was replaced
  */
 public record SweepRow(
     String profile,
@@ -38,6 +38,8 @@ public record SweepRow(
       if (result.verdict() == Verdict.PASS) {
         configurations.add(RecoveryAnswer.START_REFUSED.configuration());
       }
+    } else if (RecoveryAnswer.DISK_REPLACED.equals(recovery)) {
+      configurations.add(RecoveryAnswer.DISK_REPLACED.configuration());
     } else if (recovery != null) {
       histories.add(recovery.installedHistory() ? "new" : "old");
       configurations.add(recovery.configuration());

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.plan;
 
+import io.crashpoint.explorer.RecoveryAnswer;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
@@ -71,7 +72,16 @@ final class SweepTotals {
                 + (missingNodes.isEmpty() ? "" : " for " + String.join(" or ", missingNodes)));
       }
     }
-    // An excused refusal to start decides a crash point only if the sweep has checked that node.
+    rows.values().stream()
+        .filter(row -> row.configurations().contains(RecoveryAnswer.DISK_REPLACED.configuration()))
+        .map(SweepRow::address)
+        .findFirst()
+        .ifPresent(
+            address ->
+                shortfalls.add(
+                    "node %s alone does not recover correctly from a crash at %s, but a step replaces that disk before the node has recovered; put a wait before the step"
+                        .formatted(NodeSet.formatNode(address.node()), address.formatCall())));
+    // An excused refusal to start decides a crash point only if its node and phase were checked.
     List<String> checkedNodes =
         rows.values().stream()
             .filter(row -> !row.histories().isEmpty() || row.violationCount() > 0)
@@ -116,6 +126,6 @@ final class SweepTotals {
   }
 
   private static String formatNodeKey(SweepRow row) {
-    return row.address().node() + " " + row.profile();
+    return row.address().node() + " " + row.address().phase() + " " + row.profile();
   }
 }

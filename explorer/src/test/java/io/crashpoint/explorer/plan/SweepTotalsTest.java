@@ -11,8 +11,13 @@ import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.step.Phase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,6 +124,54 @@ class SweepTotalsTest {
         TestResults.runSearch(config, task -> executor.executeRun(task, new SearchState()));
     assertThat(totals.getSweepRows()).isNotEmpty().allMatch(row -> row.histories().isEmpty());
     assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void phaseWithOnlyRefusedStartsIsNoPass() {
+    CampaignTotals totals =
+        executeSweep(
+            TestTargets.CORRECT,
+            """
+        seed: 2
+        sweep: {nodes: B, sample_percent: 10}
+        disk: {model: corrupt}
+        steps: [{elect: A}, {write: 4}, {isolate: B}, {damage_disk: B}, {wait: 1s}, {write: 20},
+          {change_voters: [A, B, D]}, {write: 4}, {snapshot: A}, {heal: B}, {catch_up: B}]
+        """);
+    assertThat(totals.getSweepRows())
+        .anyMatch(row -> !row.histories().isEmpty())
+        .filteredOn(row -> row.address().phase() == Phase.INSTALL)
+        .isNotEmpty()
+        .allMatch(row -> row.histories().isEmpty());
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lose_disk", "roll_back_disk"})
+  void crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt(String action) {
+    String config =
+        "sweep: {nodes: B, phase: follower}\nsteps: [{elect: A}, {wait: 1s}, {snapshot: B}, {%s: B}]"
+            .formatted(action);
+    LoadedTarget faulty =
+        TestTargets.addStartHook(
+            directory -> {
+              try (Stream<Path> files = Files.walk(directory)) {
+                if (files.anyMatch(file -> file.toString().matches(".*\\.snapshot.*\\.tmp"))) {
+                  throw new IOException("incomplete snapshot");
+                }
+              }
+            });
+
+    assertThat(executeSweep(TestTargets.CORRECT, config).getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(executeSweep(faulty, config).listShortfalls())
+        .singleElement()
+        .asString()
+        .contains("node B alone does not recover correctly", "snapshot");
+  }
+
+  private static CampaignTotals executeSweep(LoadedTarget target, String config) {
+    RunExecutor executor = TestTargets.createExecutor(target, config);
+    return TestResults.runSearch(config, task -> executor.executeRun(task, new SearchState()));
   }
 
   @Test
