@@ -44,3 +44,8 @@ profiles:
       - write: 4
       - snapshot: A
       - *install-on-b
+      - block: {from: [B, D], to: A} # B acknowledges an entry that cannot commit, and receives it again.
+      - burst: {count: 1, nodes: A}
+      - wait: 50ms
+      - redeliver: {nodes: B, count: 2}
+      - wait: 50ms

@@ -1,8 +1,8 @@
-# A sweep misses a bug that needs another timing of the restart
+# The deciding case had a resent request only with some seeds
 
-- State: open
+- State: fixed
 - Found by: [a comparison with a reference sweep](../sweep-skipping.md)
-- Test: `known-bugs/sweep-misses-other-restart-timings/repro`
+- Test: `DecidingCaseIT.crashInAResentRequestIsSwept`
 
 ## Symptom
 
@@ -15,5 +15,15 @@ The sweep has a crash with that disk and those promises, but at another time, an
 
 ## Fix
 
-None. Giving second crashes to equal first crashes at different virtual times was tried and undone: it made 41% more runs, and still passed.
-A crash at a later read would not replay on another JDK. A sweep covers the crash points of one timing; other seeds give other timings.
+The last profile of the deciding case now causes the resent request. B acknowledges an entry that cannot commit, and receives it again.
+The sweep crashes B at each of those calls, after its install and after each restart. The mutant is found with each of the seeds 1 to 16.
+With the seed 1, the bundled library has 4,320 runs instead of 4,106.
+
+A sweep still covers one timing of its script. No finite sweep covers all timings; that is the job of generated runs.
+
+Two changes of the sweep itself were tried and undone:
+
+| Attempt | Result |
+|---|---|
+| Second crashes for equal first crashes at different virtual times | 41% more runs, and still a pass |
+| A downtime between 1 ms and the election timeout, drawn for each first crash | Still a pass with the seeds 2 and 3 |

@@ -22,4 +22,4 @@ The deciding case on the bundled library grew from about 1,300 runs and 16 CPU s
 A faulty library costs far more: one first crash of Ratis had 1,019 violating second crashes. So after the recovery, one run stands for the
 losses at one call that give the same violating state. The example now allows a million runs.
 
-A bug that needs [another timing of the restart](sweep-misses-other-restart-timings.md) can still pass.
+A bug that needs a resent request took [another fix](sweep-misses-other-restart-timings.md).

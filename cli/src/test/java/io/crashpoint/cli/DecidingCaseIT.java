@@ -39,6 +39,29 @@ class DecidingCaseIT {
         .isPositive();
   }
 
+  /** With this seed, no timing of B's restart makes the leader resend a request by itself. */
+  @Test
+  void crashInAResentRequestIsSwept() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher
+        .runCommand(
+            "check",
+            Launcher.DECIDING_CASE,
+            "--library",
+            Launcher.buildMutant("overlap-truncated-then-rewritten"),
+            "--seed",
+            2,
+            "--fail-fast",
+            "--threads",
+            2,
+            "--output",
+            "out")
+        .assertStatus(1);
+
+    assertThat(launcher.readSummary("out").at("/findings/0/rule").asText())
+        .isEqualTo("durable-entry-lost");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "snapshot-and-voters-saved-separately, wrong-recovered-voters, correct, incorrect",
