@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -48,6 +49,8 @@ public final class CoordinatorClient {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final int MIN_UPLINK_BYTES_PER_SECOND = 1_000;
+
   private static final String EXCHANGE_PATH = "work/exchange";
 
   private final List<URI> urls;
@@ -56,6 +59,9 @@ public final class CoordinatorClient {
   private final HttpClient httpClient;
   private final AtomicInteger urlIndex;
   private final Set<URI> refusingUrls;
+
+  /** The timeouts since the last answer. */
+  private final Map<String, Integer> timeoutCountsByPath = new ConcurrentHashMap<>();
 
   /**
    * Creates a client that starts at a random one of {@code urls}.
@@ -252,6 +258,17 @@ public final class CoordinatorClient {
     return Codec.decodeValue(sendRequest("GET", path, new byte[0], READ_TIMEOUT), type);
   }
 
+  /**
+   * A body in the socket's buffer moves without visible progress. So {@code timeout} grows each
+   * time that every coordinator has exceeded it, by at most the time that {@code bodyBytes} take on
+   * the slowest uplink.
+   */
+  private Duration extendTimeout(Duration timeout, String path, int bodyBytes) {
+    int roundCount = timeoutCountsByPath.getOrDefault(path, 0) / urls.size();
+    return timeout.plusSeconds(
+        Math.min(roundCount * timeout.toSeconds(), bodyBytes / MIN_UPLINK_BYTES_PER_SECOND));
+  }
+
   /** Throws {@link IllegalArgumentException} for a request that repeating cannot fix. */
   private byte[] sendRequest(String method, String path, byte[] body, Duration timeout)
       throws IOException, InterruptedException {
@@ -270,9 +287,14 @@ public final class CoordinatorClient {
             .header(CHECKER_HEADER, checkerId);
     HttpTransfer.Response response;
     try {
-      response = HttpTransfer.sendRequest(httpClient, request, method, body, timeout);
+      response =
+          HttpTransfer.sendRequest(
+              httpClient, request, method, body, extendTimeout(timeout, path, body.length));
+      timeoutCountsByPath.remove(path);
     } catch (ExecutionException | TimeoutException | CancellationException exception) {
-
+      if (exception instanceof TimeoutException) {
+        timeoutCountsByPath.merge(path, 1, Integer::sum);
+      }
       urlIndex.compareAndSet(index, index + 1);
       throw new IOException(
           "coordinator "
