@@ -29,6 +29,10 @@ import java.util.stream.Stream;
  */
 public final class FleetLauncher {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+
+  /** An only member reads all its data when it stops. Without that checksum, it refuses a copy. */
+  private static final Duration POSTGRES_STOP_TIMEOUT = Duration.ofHours(1);
+
   private static final String LOOPBACK = "127.0.0.1";
   private static final int PORTS_PER_MEMBER = 4;
 
@@ -151,7 +155,8 @@ public final class FleetLauncher {
                 List.of(
                     configDirectory.resolve("store").toString(),
                     Integer.toString(index),
-                    directory.resolve("store-" + index).toString())));
+                    directory.resolve("store-" + index).toString())),
+            memberCount == 1 ? POSTGRES_STOP_TIMEOUT : ProcessSupervisor.STOP_TIMEOUT);
       }
     }
     supervisor.waitUntil(

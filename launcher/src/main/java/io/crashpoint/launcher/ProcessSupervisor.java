@@ -30,7 +30,7 @@ public final class ProcessSupervisor implements AutoCloseable {
   private static final String PID_VARIABLE = "CRASHPOINT_SUPERVISOR_PID";
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  public static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /** An etcd member may exit while its cluster forms. A child that exits more often is broken. */
   private static final int MAX_EARLY_RESTART_COUNT = 3;
@@ -47,13 +47,16 @@ public final class ProcessSupervisor implements AutoCloseable {
     final String role;
     final String name;
     final ProcessBuilder builder;
+    final Duration stopTimeout;
     Process process;
     int restartCount;
 
-    Child(String role, String name, ProcessBuilder builder) throws IOException {
+    Child(String role, String name, ProcessBuilder builder, Duration stopTimeout)
+        throws IOException {
       this.role = role;
       this.name = name;
       this.builder = builder;
+      this.stopTimeout = stopTimeout;
       process = builder.start();
     }
   }
@@ -118,15 +121,20 @@ public final class ProcessSupervisor implements AutoCloseable {
   }
 
   /** Starts a child with the command and the environment of {@code builder}. */
-  public synchronized void startProcess(String role, String name, ProcessBuilder builder)
-      throws IOException {
+  public void startProcess(String role, String name, ProcessBuilder builder) throws IOException {
+    startProcess(role, name, builder, STOP_TIMEOUT);
+  }
+
+  /** Starts a child that {@link #close} kills {@code stopTimeout} after its SIGTERM. */
+  public synchronized void startProcess(
+      String role, String name, ProcessBuilder builder, Duration stopTimeout) throws IOException {
     if (closed) {
       throw new IllegalStateException("cannot start " + name + " during shutdown");
     }
     builder.environment().put(PID_VARIABLE, Long.toString(ProcessHandle.current().pid()));
     builder.redirectErrorStream(true);
     builder.redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
-    children.add(new Child(role, name, builder));
+    children.add(new Child(role, name, builder, stopTimeout));
   }
 
   /**
@@ -204,9 +212,10 @@ public final class ProcessSupervisor implements AutoCloseable {
     for (int index = children.size() - 1; index >= 0; index--) {
       children.get(index).process.destroy();
     }
-    long deadlineNanos = System.nanoTime() + STOP_TIMEOUT.toNanos();
+    long startNanos = System.nanoTime();
     try (lockChannel) {
       for (Child child : children) {
+        long deadlineNanos = startNanos + child.stopTimeout.toNanos();
         if (!child.process.waitFor(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
           child.process.destroyForcibly().waitFor();
         }
