@@ -15,3 +15,6 @@ A `DeclaredStore` keeps only a journal of calls on the simulated disk.
 ## Fix
 
 The command says, for each such node, that the library cannot open the export. Writing the store's own files would need a new method in every adapter.
+
+The tester's script accepts only a refusal with status 2. That would also withhold the snapshots and metadata, which the library
+can open.

@@ -2,7 +2,7 @@
 
 - State: not a bug
 - Found by: an independent model tester who audited the promises
-- Test: `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit`
+- Test: `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit`, `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger`
 
 ## Symptom
 
@@ -16,3 +16,6 @@ A restarted member cannot be told from one with an old disk.
 ## Fix
 
 None. The manual states all three. Refusing a second coordinator on SQLite was considered: it would break fleets that work, and would turn a possible wait into a certain one.
+
+The tester's script expects progress beside the paused SQLite coordinator. The other one answers `/health` with 503, and the
+campaign resumes with a clean audit.

@@ -18,3 +18,6 @@ A forced election needs two logs. With one, the script refuses unless it is give
 
 No start can recover the commits, since both of their copies are absent. Nor can the script refuse an old disk: it equals the disk of a member that lagged.
 Committing on all three members would prevent the loss, but any failure would then stop the store.
+
+The tester's script requires both the start and the absent commits. After the refusal, the former primary's return restores the
+campaign.

@@ -17,3 +17,6 @@ stall then shows only at the next install.
 
 None. Ending the excuse when the node works again would report such libraries. A target that claims more declares the capability,
 and runs without an error still find an unrelated stall.
+
+The tester's script expects a violation from an adapter that it has stripped of the capability. Its report counts the excuse in
+all 20 runs, and the unchanged adapter gets `no-progress`.

@@ -16,3 +16,5 @@ The option confirmed any directory.
 
 The server refuses the option on a [detected copy](l1-old-only-voter-leads-alone.md), unless `--restored` accepts the loss.
 The refusal lasts until the node is confirmed, so a plain start in between does not end it.
+
+The tester's script requires the start that is now refused. If that node starts without the option, the write survives.

@@ -16,3 +16,5 @@ The node had synced and applied since the error. docs/rules.md then excuses only
 
 None. Such a stop and an unrelated bug give the same events, so any rule that passes the first hides the second. The library can
 attach the cause.
+
+The tester's script expects a pass against that rule. The same stop passes after 9 election timeouts, within the grace period.

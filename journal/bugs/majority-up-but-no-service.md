@@ -20,3 +20,5 @@ both histories, and serving is wrong in the second.
 
 A marker of a clean stop is copied with the disk. File metadata survives a volume snapshot. A lease would make safety depend on
 clocks. The operator knows which history it is, and says so with `StartMode.TRUSTED`.
+
+The tester's script expects service without that step. After `--trust-disk` on B alone, its two voters serve.

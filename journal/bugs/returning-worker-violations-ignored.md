@@ -23,3 +23,6 @@ leased.
 
 Workers idle during an outage. Waiting longer for a silent worker would only move the loss to a longer partition, and accepting
 results after the verdict would change an answer that was given.
+
+Two of the testers' scripts require a cut-off worker to start further tasks. With only its leased task, they lose no run and no
+violation.

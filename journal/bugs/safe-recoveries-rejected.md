@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`
+- Test: `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`, the case `term-behind-log` of `RuleTest`
 
 ## Symptom
 
@@ -16,3 +16,5 @@ The recovered commit index was the only upper bound of the voters.
 
 The recovered state and voters raise that bound. `term-behind-log` stays, and is documented: a node that recovers a voter change
 of term 2 with term 1 can win term 2 with the new voter, as its second leader.
+
+The tester's script expects that recovery to pass, and is wrong in this half.

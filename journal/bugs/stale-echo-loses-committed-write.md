@@ -24,3 +24,5 @@ A lost voter with the newest log could then block every election, so it campaign
 in no majority. The protocol search has a step that makes any node lost, and finds the loss when the check is removed.
 
 The cost: a lost node of 0.3.0 cannot complete the quorum of an upgraded candidate, so it must be upgraded first.
+
+The tester's script waits for the election that lost the write. Its four voters now wait for the fifth, and the write survives.

@@ -15,3 +15,6 @@ Two JVMs gave another digest than one, and left a resume log.
 ## Fix
 
 The older report is removed first. The second JVM also [reads no baseline](second-jvm-loses-baseline.md).
+
+The tester's script needs passing runs before a finding, but the first run now finds its mutant. With another mutant the digests
+are equal.

@@ -20,3 +20,5 @@ the new size it finds none in the 2,735,208 states of `5,1,2,1,1,0,2,0`, which i
 The cost is availability whenever no confirmed majority is up, as at the first start or after a power loss of all nodes. Five
 voters then need all five, six need five, and seven need all seven. With one machine dead, the operator must trust the other
 disks. Every new quorum is also an old one, so a rolling upgrade is safe.
+
+The tester's script waits for the election that lost the write. Its four voters now wait for the fifth, and the write survives.

@@ -25,3 +25,5 @@ A removed node of 0.2.0 that still ran could also make a restored voter lost, by
 voter. The [raised stamp](readded-voters-stop-group.md) voids the echo. The second is the old program's own behaviour, which no
 later release can change, and it gives the voter real evidence of a rollback. The upgrade steps therefore stop removed nodes
 first. This part is argued and was not run.
+
+The tester's script accepts only service without `--trust-disk`, so it still reports the wait.

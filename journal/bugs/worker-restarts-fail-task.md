@@ -17,3 +17,5 @@ without a bound it would end every machine in turn.
 
 The bound stays, and the manual states it. It counts only leases that expired, not orderly stops or other failures. The result is
 an error, never a pass.
+
+The tester's script expects a pass after exactly ten kills. One orderly stop and nine kills pass, which 0.3.0 did not.

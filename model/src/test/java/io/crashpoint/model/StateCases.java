@@ -305,6 +305,26 @@ final class StateCases {
             "recovered-snapshot-configuration",
             state -> state.snapshot = new SnapshotMetadata(2, 1, ABD)),
         alterRecovery(Rule.WRONG_RECOVERED_VOTE, "term-lost", state -> state.term = 0),
+        new RuleCase(
+            Rule.WRONG_RECOVERED_VOTE,
+            "term-behind-log",
+            bad -> {
+              Script script = createSavedWrite().replicateLog(A, C).electLeader(B, 2, C);
+              // A writes the entry of term 2 before that term.
+              return script
+                  .restartNode(A)
+                  .appendEntry(A, script.nodes[B].log.get(2))
+                  .crashNode(A)
+                  .startNode(A)
+                  .recoverNode(
+                      A,
+                      script.nodes[B].log,
+                      0,
+                      state -> {
+                        state.term = bad ? 1 : 2;
+                        state.votedFor = bad ? A : NodeSet.NO_NODE;
+                      });
+            }),
         alterRecovery(
             Rule.WRONG_RECOVERED_VOTE, "vote-lost", state -> state.votedFor = NodeSet.NO_NODE),
         alterRecovery(Rule.WRONG_RECOVERED_VOTE, "vote-never-cast", state -> state.term = 2));

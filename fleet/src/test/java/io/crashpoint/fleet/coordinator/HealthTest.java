@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.ledger.Ledger;
 import java.net.HttpURLConnection;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -12,12 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 final class HealthTest {
+  private String url;
   private Ledger ledger;
   private Coordinator coordinator;
 
   @BeforeEach
   void startCoordinator(@TempDir Path directory) throws Exception {
-    ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
+    url = Ledger.createSqliteUrl(directory);
+    ledger = Ledger.openUrl(url);
     coordinator =
         new Coordinator(
             CoordinatorSettings.readDirectory(directory, "127.0.0.1", 0),
@@ -41,6 +45,16 @@ final class HealthTest {
                 transaction.executeUpdate(
                     "CREATE TRIGGER refuse BEFORE INSERT ON clock BEGIN SELECT RAISE(ABORT, 'disk full'); END"));
     waitForStatus(503);
+  }
+
+  @Test
+  void failsOnlyWhileAnotherCoordinatorHoldsSqliteLock() throws Exception {
+    try (Connection paused = DriverManager.getConnection(url)) {
+      paused.createStatement().execute("PRAGMA busy_timeout = 60000");
+      paused.createStatement().execute("BEGIN IMMEDIATE");
+      waitForStatus(503);
+    }
+    waitForStatus(200);
   }
 
   @Test
