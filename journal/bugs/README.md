@@ -6,6 +6,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 |---|---|---|
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize` |
+| [A crash window of Kafka is reported as a missing sync](crash-window-blamed-on-unrelated-sync.md) | open | `known-bugs/crash-window-blamed-on-unrelated-sync/repro` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
@@ -321,7 +322,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | `StoreRewindCheck` |
 | [A trace that began inside an incarnation was checked against no voters](rotated-trace-skips-quorum-rules.md) | fixed | `TraceStartTest.checksQuorumsByTheVotersOfASavedSnapshot` |
 | [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
-| [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex` |
+| [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`, the case `term-behind-log` of `RuleTest` |
 | [A script with a low bandwidth blamed the bundled library](scripted-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
 | [A scripted `settle_under_load` ran without the load settings](scripted-load-check-lacks-load-settings.md) | fixed | `GivenSettingsTest.scriptedLoadCheckDefaultsToTheLoadSettings` |
 | [A campaign passed without running a script](scripted-profile-never-runs.md) | fixed | `RequiredRunsTest.scriptWithASmallWeightIsRun`, `RequiredRunsTest.scenarioThatExceedsTheRunCountPreventsAPass` |
@@ -348,6 +349,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
+| [A worker with a slow uplink resent one result for ever](slow-upload-never-acknowledged.md) | fixed | `SlowUploadTest.repetitionWaitsForBufferedBody` |
 | [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
@@ -377,6 +379,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A clock reading in a static final field counted as a constant](static-clock-reading-shared.md) | fixed | `SchedulingTest.staticInitializerReadsClockOfItsNode`, `HostIndependenceTest.eachIncarnationDrawsItsOwnStaticUuid` |
 | [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
 | [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
+| [A large store was killed before it had saved its checksum](stop-timeout-skips-checksum.md) | fixed | `ProcessSupervisorTest.waitsForChildWithLongerStopTimeout` |
 | [`check-store-ready` succeeded with an etcd member down](store-ready-ignores-etcd.md) | fixed | `StoreFailoverCheck.isNotReadyWithoutOneEtcdMember` |
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
@@ -441,7 +444,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`faults.crashes: 0` cancelled `faults.install_crash_percent`](zero-crashes-cancel-install-crashes.md) | fixed | `GivenSettingsTest.installCrashesNeedNoUniformCrashes` |
 | [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | `ElectionAvailabilityTest.trustedVotersFinishChangeToOneVoterThatLacksIt` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
-| [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit` |
+| [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit`, `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress` |
 | [A late stop that does not name its I/O error is reported](late-stop-without-named-error.md) | not a bug | `ExcuseTest.outlivedErrorExcusesNoOtherException` |
 | [Two of three voters wait after one of them restarts](majority-up-but-no-service.md) | not a bug | `RollbackTest.rolledBackVoterLetsNoDeposedLeaderCommitOrRead` |
