@@ -23,7 +23,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the first row only |
-| [A leader that refuses every large command passes](refused-large-command-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
@@ -298,6 +297,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Node A and a workload's reference instance erased each other's beans](reference-instance-replaces-bean-server.md) | fixed | `BeanServerTest.separatesIncarnationsWithEqualNodeId` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
+| [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |

@@ -1,8 +1,8 @@
 # A leader that refuses every large command passes
 
-- State: open
+- State: fixed
 - Found by: [a blind score](../fifth-blind-score.md)
-- Test: `MissedBugsIT.reportsTriggeredMutant`
+- Test: `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand`
 
 ## Symptom
 
@@ -16,17 +16,16 @@ commits in one term, and a generated series ends at 70,000 entries.
 
 ## Fix
 
-None; the test is expected to fail. `traffic.value_bytes: 8MB` was tried, and passes too.
+After a failed `write_sized`, `settle` repeats a command of that size. If the idle leader refuses it for the whole bound, the check isolates
+that leader until it is replaced. If the successor accepts the size, the first leader was stalled: `no-progress`.
 
-The existing rules do report the mutant with this script, in about 10 CPU seconds:
+The default campaign with the seed 5 reports the mutant in 16 runs. Nodes may have different limits in a run with an upgrade or a
+`reconfigure` step, so such a run is not judged. Neither is a size that every leader refuses.
 
-```yaml
-disk: {latency: 10us}
-library: {segment_bytes: 1000000, max_batch_entries: 256}
-steps: [{elect: A}, start_cycle, {burst: 5000}, {wait: 500ms}, {repeat_cycle: 40}]
-```
+Three attempts failed:
 
-The generated series was not extended, because that would fit only this mutant's constants. The whole kind needs a rule that an
-idle leader accepts a command of its declared size.
-
-For the bundled library, the mutant fails `ClusterTest.idleLeaderAcceptsLargestCommand`, which `mutants/verify` checks.
+| Attempt | Result |
+|---|---|
+| `traffic.value_bytes: 8MB` | A pass |
+| A series of 200,000 small commands | Found, but it fits only this mutant's constants |
+| Requiring that an idle leader accepts the declared size | Found, but `legal/large-commands-refused` does not meet that requirement |

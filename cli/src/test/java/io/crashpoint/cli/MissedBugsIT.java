@@ -44,10 +44,6 @@ class MissedBugsIT {
             "reported-5/voter-removal-drops-learners",
             "steps: [{elect: A}, {change_learners: D}, {change_voters: [A, B]}, {write: 3}]"),
         new Case(
-            "refused-large-command-passes",
-            "reported-5/pending-byte-count-leaks",
-            "steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB}}]"),
-        new Case(
             "snapshots-leaked-by-installs-pass",
             "reported-5/install-never-deletes-older-snapshots",
             """
@@ -81,6 +77,26 @@ class MissedBugsIT {
 
     expectFailure(
         testCase.bugName(), "VIOLATION", () -> assertThat(verdict).isEqualTo(Verdict.VIOLATION));
+  }
+
+  @Test
+  void reportsLeaderThatRefusesEveryLargeCommand() {
+    String script = "steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB}}]";
+    assertThat(runScript(script).verdict()).isEqualTo(Verdict.PASS);
+
+    RunOutcome outcome =
+        runScript(script, Launcher.buildMutant("reported-5/pending-byte-count-leaks"));
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.violation().message()).contains("that its successor accepted");
+  }
+
+  @Test
+  void acceptsLibraryWhoseLeadersAllRefuseLargeCommands() {
+    String script = "steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]";
+
+    assertThat(runScript(script, Launcher.buildMutant("legal/large-commands-refused")).verdict())
+        .isEqualTo(Verdict.PASS);
   }
 
   @Test
