@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -39,18 +40,19 @@ class DecidingCaseIT {
         .isPositive();
   }
 
-  /** With this seed, no timing of B's restart makes the leader resend a request by itself. */
+  /** Without second crashes, a request that happens to be resent after a restart cannot count. */
   @Test
   void crashInAResentRequestIsSwept() throws IOException {
     Launcher launcher = new Launcher(directory);
+    String config =
+        Files.readString(Launcher.DECIDING_CASE).replace("recovery: true", "recovery: false");
+    assertThat(config).contains("recovery: false");
     launcher
         .runCommand(
             "check",
-            Launcher.DECIDING_CASE,
+            launcher.writeFile("case.yaml", config),
             "--library",
             Launcher.buildMutant("overlap-truncated-then-rewritten"),
-            "--seed",
-            2,
             "--fail-fast",
             "--threads",
             2,
