@@ -1,19 +1,18 @@
-# A crash window of Kafka is reported as a missing sync
+# A crash window was reported as the missing sync of an unrelated file
 
-- State: open
-- Found by: an independent model tester
-- Test: `known-bugs/crash-window-blamed-on-unrelated-sync/repro`
+- State: fixed
+- Found by: an independent campaign tester
+- Test: `CauseIT.aCrashWindowIsNotBlamedOnAnUnrelatedWrite`
 
 ## Symptom
 
-A power loss undoes one of two renames of a truncation, which leaves a hole in the log. The violation is real, but the report blames
-an unsynced write of the time index. A kill between the renames gives the same hole, so that sync would not repair it.
+A power loss undid the second of two renames in Kafka's truncation (K17). The report blamed a write of the time index, although a kill
+between the renames leaves the same hole.
 
 ## Cause
 
-Not traced. `Attributor.explainCrash` blames each lost effect whose loss alone makes the recovery fail. It looks for a window only
-at the call that made that effect.
+The trial that kept that write passed. `Attributor.explainLoss` tried a kill only if the failures began at the blamed call itself.
 
 ## Fix
 
-None was tried. The verdict is right, and a change of the trials changes the signatures of stored findings and mutes.
+If a kill at the first failing crash point has the same symptom, the cause is that crash window, which no sync can close.

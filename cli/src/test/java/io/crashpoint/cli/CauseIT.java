@@ -13,8 +13,11 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.triage.finding.FindingGroup;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -80,5 +83,16 @@ class CauseIT {
           .isGreaterThanOrEqualTo(MIN_VIOLATION_COUNT);
       return totals.getFindingGroups();
     }
+  }
+
+  /** A sync of the time index would also keep the lost rename, but a kill leaves the same hole. */
+  @Test
+  void aCrashWindowIsNotBlamedOnAnUnrelatedWrite(@TempDir Path directory) throws IOException {
+    Path finding = Launcher.ROOT.resolve("cli/src/test/resources/kafka-lost-rename.yaml");
+
+    Launcher.Result result = new Launcher(directory).runCommand("replay", finding, "--json");
+
+    assertThat(result.assertStatus(1).parseOutput().get("signature").asText())
+        .startsWith("crash-window after rename of __cluster_metadata-N/N.log");
   }
 }

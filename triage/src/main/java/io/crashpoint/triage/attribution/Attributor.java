@@ -251,6 +251,12 @@ public final class Attributor {
             crashIndex,
             checkpoint -> trials.findPowerLossSymptom(checkpoint, crash) != null);
     Checkpoint first = checkpoints.get(start);
+    if (effect.operation() == null
+        && start > originIndex
+        && hasSameSymptomAfterKill(first, crashIndex, crash)) {
+      // A kept write also keeps directory operations, and one of those closes this window.
+      return explainWindow(start);
+    }
     if (origin != null && start == originIndex && start > 0) {
       Checkpoint previous = checkpoints.get(start - 1);
       if (trials.isViolated(previous, CrashTrials.KILL)) {
@@ -275,6 +281,14 @@ public final class Attributor {
                 start > originIndex ? first.action() : null,
                 originIndex >= 0
                     && first.incarnation() != checkpoints.get(originIndex).incarnation()));
+  }
+
+  /** Returns whether a kill at {@code checkpoint} has the symptom of {@code crash}. */
+  private boolean hasSameSymptomAfterKill(
+      Checkpoint checkpoint, int crashIndex, FaultEffect crash) {
+    Symptom killed = trials.findSymptom(checkpoint, CrashTrials.KILL, List.of());
+    Symptom actual = trials.findSymptom(checkpoints.get(crashIndex), crash, List.of());
+    return killed != null && actual != null && killed.formatKey().equals(actual.formatKey());
   }
 
   /** Explains a violation at {@code endIndex} that needs no loss of unsynced data. */
