@@ -6,7 +6,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 |---|---|---|
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize` |
-| [A crash window of Kafka is reported as a missing sync](crash-window-blamed-on-unrelated-sync.md) | open | `known-bugs/crash-window-blamed-on-unrelated-sync/repro` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
@@ -91,6 +90,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | `StoreRestoreCheck.rejectsOnlyCopyWhoseLogEndsEarly` |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
+| [A crash window was reported as the missing sync of an unrelated file](crash-window-blamed-on-unrelated-sync.md) | fixed | `CauseIT.aCrashWindowIsNotBlamedOnAnUnrelatedWrite` |
 | [A cut line in a file of several nodes was refused](cut-line-in-shared-file-refused.md) | fixed | `TraceReadingTest.skipsACutLineBeforeRecordsOfOtherNodes` |
 | [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`, `TraceDirectoryTest.skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros` |
 | [A stop on a damaged disk that 0.3.0 recorded was a violation](damage-stop-of-earlier-release-is-violation.md) | fixed | `DamageStopMigrationTest` |
