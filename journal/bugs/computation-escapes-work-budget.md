@@ -21,6 +21,7 @@ end [costs no other run](loop-outside-library-ends-search.md).
 `CopyCosts` charges the loop budget one iteration for 64 array elements that a library allocates, fills, copies or hashes. An endless loop that
 fills 64 MiB is now a hang. With 256 elements, its replay took 45 s. Charging the work budget or virtual time was rejected, because
 either would change schedules. The six runs were not repeated.
+[Small copies cost less, and those of simulated threads nothing](finite-copy-loop-hangs-with-simulated-threads.md).
 
 A loop inside the JDK or a dependency stays an `error`, never a pass. A limit on real time would make a verdict depend on the machine.
 A dependency fills its static caches in whichever run uses it first, so its iteration counts are no function of the seed.

@@ -66,6 +66,7 @@ class WorkloadIT {
   @ValueSource(
       strings = {
         "command.hashCode()",
+        "Side.FEES.toString().hashCode()",
         "new Key(Month.MAY).hash % 2",
         "NAMES.iterator().next().length()"
       })
@@ -78,6 +79,15 @@ class WorkloadIT {
   void passesApplyThatLooksUpIdentityHashCodeInStaticTable() throws Exception {
     assertThat(checkApplyExpression("VALUES.get(new Key(Month.MAY))"))
         .contains("pass: 0 findings")
+        .doesNotContain("violation[");
+  }
+
+  @Test
+  void reportsEscapeForObjectOfOtherClassLoader() throws Exception {
+    assertThat(
+            checkApplyExpression(
+                "((Provider) java.security.Security.getProvider(\"Test\")).size()"))
+        .contains("escape", "cannot be cast")
         .doesNotContain("violation[");
   }
 
@@ -97,6 +107,9 @@ class WorkloadIT {
             public class HashWorkload implements Workload, WorkloadState {
               record Key(Month month, int hash) { Key(Month month) { this(month, month.hashCode()); } }
               static final Map<Key, Integer> VALUES = new HashMap<>(Map.of(new Key(Month.MAY), 1));
+              enum Side { DEBIT, CREDIT; static final Map<Side, Integer> FEES = new HashMap<>(Map.of(DEBIT, 1, CREDIT, 2)); }
+              static class Provider extends java.security.Provider { Provider() { super("Test", "1", ""); } }
+              static { java.security.Security.addProvider(new Provider()); }
               static final Set<String> NAMES = Set.of("a", "bc");
               long appliedIndex, digest;
               public byte[] createCommand(java.util.random.RandomGenerator random, int size) { return new byte[1]; }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.sandbox.fixture.RegistryLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +18,8 @@ class EnumRegistryTest {
         "readViewOfAssignment",
         "readBackingField",
         "addToUnrelatedField",
-        "addBesideViewAndFactory"
+        "addBesideViewAndFactory",
+        "addBesideComparator"
       })
   void readsAliasOfRegistryLikeRealJvm(String methodName, @TempDir Path home) throws Exception {
     Object expected = RegistryLibrary.class.getMethod(methodName).invoke(null);
@@ -32,14 +32,16 @@ class EnumRegistryTest {
     }
   }
 
-  @Test
-  void reportsEscapeIfHelperOfInitializerUsesRegistry(@TempDir Path home) throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"addBesideHelper", "readDerivedSize"})
+  void reportsEscapeIfHelperOfInitializerUsesRegistry(String methodName, @TempDir Path home)
+      throws Exception {
     try (LoadedTarget target =
         LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
       for (int seed = 1; seed <= 2; seed++) {
         FixtureNode node = new FixtureNode(seed);
-        assertThatThrownBy(() -> node.callMethod(target, "RegistryLibrary.addBesideHelper"))
-            .hasMessageContainingAll("HelperFormat$Registry", "[FORMATS]", "sharedClasses");
+        assertThatThrownBy(() -> node.callMethod(target, "RegistryLibrary." + methodName))
+            .hasMessageContainingAll("Format$Registry", "[FORMATS]", "sharedClasses");
       }
     }
   }

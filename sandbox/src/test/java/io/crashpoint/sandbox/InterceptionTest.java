@@ -218,9 +218,10 @@ class InterceptionTest {
         .isInstanceOf(LoopBudgetError.class);
   }
 
-  @Test
-  void chargesOnlyCopiedPartOfArray() throws Throwable {
-    callMethod("LoopLibrary.repeatCopy", "partialCopy");
+  @ParameterizedTest
+  @ValueSource(strings = {"partialCopy", "cachedCopies"})
+  void chargesLittleForSmallCopies(String operation) throws Throwable {
+    callMethod("LoopLibrary.repeatCopy", operation);
     assertThat(sandbox.isBudgetExceeded()).isFalse();
   }
 

@@ -49,6 +49,11 @@ class SchedulingTest {
   }
 
   @Test
+  void finiteLoopOfCopiesIsNoHang() {
+    assertThat(new FixtureNode(1).callMethod(target, "LoopLibrary.repeatCopy", "fill")).isNull();
+  }
+
+  @Test
   void workerPreemptedInItsQueueIsNoDeadlock() {
     Runnable preemption = () -> node.getScheduler().delayThread(5_000_000);
     assertThat(runProgram("awaitPreemptedWorker", preemption)).isEqualTo("acquired");

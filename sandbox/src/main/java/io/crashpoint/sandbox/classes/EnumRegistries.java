@@ -73,13 +73,31 @@ public final class EnumRegistries {
             .findAliases(accessedNames).stream()
                 .filter(mutableFieldNames::contains)
                 .collect(Collectors.toSet());
-    boolean isUsedByHelper =
+    List<AbstractInsnNode> instructions =
         nested.methods.stream()
             .filter(method -> method.name.equals("<clinit>"))
             .flatMap(method -> Stream.of(method.instructions.toArray()))
-            .filter(instruction -> !(instruction instanceof FieldInsnNode))
-            .flatMap(instruction -> listAccesses(instruction, outer, nested).stream())
-            .anyMatch(access -> sharedNames.contains(access.name));
+            .toList();
+    // The enum's constructors are such methods too. They would not fill a node's private copy.
+    boolean isReadAfterEnum =
+        instructions.stream()
+            .dropWhile(
+                instruction ->
+                    !(instruction instanceof MethodInsnNode call && call.owner.equals(outer.name))
+                        && !(instruction instanceof FieldInsnNode field
+                            && field.owner.equals(outer.name)))
+            .anyMatch(
+                instruction ->
+                    instruction instanceof FieldInsnNode field
+                        && field.getOpcode() == Opcodes.GETSTATIC
+                        && field.owner.equals(nested.name)
+                        && sharedNames.contains(field.name));
+    boolean isUsedByHelper =
+        isReadAfterEnum
+            || instructions.stream()
+                .filter(instruction -> !(instruction instanceof FieldInsnNode))
+                .flatMap(instruction -> listAccesses(instruction, outer, nested).stream())
+                .anyMatch(access -> sharedNames.contains(access.name));
     return new SharedFields(sharedNames, isUsedByHelper);
   }
 

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.ordering;
 
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.StaticInitializers;
 import io.crashpoint.trace.Digests;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -15,6 +16,9 @@ public final class KeyHasher {
   private final long seed;
   private final long salt;
 
+  /** A static initializer draws its order only once, so a salt must not keep it by chance. */
+  private final boolean isReversed;
+
   /** The keys that have no name to hash, each with its number. Their equality is identity. */
   private @Nullable Map<Object, Integer> keyNumbers;
 
@@ -23,6 +27,7 @@ public final class KeyHasher {
   private KeyHasher(long seed, long salt) {
     this.seed = seed;
     this.salt = salt;
+    isReversed = salt != 0 && StaticInitializers.isRunning();
   }
 
   /**
@@ -48,15 +53,19 @@ public final class KeyHasher {
       return key;
     }
     boolean isNamed = key instanceof Enum || key instanceof Class;
-    return (int) hasher.drawNumber(isNamed ? HashCodes.hashName(key) : hasher.numberKey(key));
+    int keyNumber = isNamed ? HashCodes.hashName(key) : hasher.numberKey(key);
+    // Inverting the low half reverses the order of a table's buckets.
+    return hasher.isReversed
+        ? (int) hasher.removeSalt().drawNumber(keyNumber) ^ 0xFFFF
+        : (int) hasher.drawNumber(keyNumber);
   }
 
   long drawNumber(long index) {
     return Digests.combine(seed + salt, index);
   }
 
-  boolean isSalted() {
-    return salt != 0;
+  boolean isReversed() {
+    return isReversed;
   }
 
   KeyHasher removeSalt() {

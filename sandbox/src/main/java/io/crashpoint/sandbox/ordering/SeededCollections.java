@@ -3,7 +3,6 @@ package io.crashpoint.sandbox.ordering;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.sandbox.runtime.StaticInitializers;
 import java.io.Serializable;
 import java.util.AbstractMap;
 import java.util.AbstractSet;
@@ -165,8 +164,7 @@ public final class SeededCollections {
   }
 
   private static List<Object> orderKeys(Object[] keys, KeyHasher hasher) {
-    if (hasher.isSalted() && StaticInitializers.isRunning()) {
-      // This order is drawn only once, so it must not equal the unsalted one by chance.
+    if (hasher.isReversed()) {
       List<Object> order = orderKeys(keys, hasher.removeSalt());
       Collections.reverse(order);
       return order;

@@ -27,8 +27,11 @@ final class LoopRewriter extends ClassVisitor {
   private static final int CALL_COST = 2;
   private static final int MAX_ITERATION_COST = 32;
 
-  LoopRewriter(ClassVisitor next) {
+  private final boolean chargesCopies;
+
+  LoopRewriter(ClassVisitor next, boolean chargesCopies) {
     super(Opcodes.ASM9, next);
+    this.chargesCopies = chargesCopies;
   }
 
   @Override
@@ -43,7 +46,9 @@ final class LoopRewriter extends ClassVisitor {
       @Override
       public void visitEnd() {
         insertCounter(this);
-        CopyCosts.insertCharges(this);
+        if (chargesCopies) {
+          CopyCosts.insertCharges(this);
+        }
         accept(next);
       }
     };

@@ -81,7 +81,8 @@ final class LoopBudget {
     if (computing && earnedGrantCount < earnedUnits / Sandbox.BASE_BUDGET) {
       earnedGrantCount++;
     } else if (++grantCount == MAX_GRANT_COUNT && eventCount <= MAX_SCAN_EVENT_COUNT) {
-      context.sandbox().extendBudget(PASSES_PER_FILE * diskBytes);
+      // The two passes over the run's data may loop over bits, before any of it is in a file.
+      context.sandbox().extendBudget(PASSES_PER_FILE * diskBytes + Byte.SIZE * extraIterations);
     }
     return grantCount <= MAX_GRANT_COUNT
         && diskBytes - initialDiskBytes <= MAX_GROWTH_BYTES + extraIterations;

@@ -51,6 +51,16 @@ class LoopBudgetTest {
   }
 
   @Test
+  void loopOverBitsOfUnwrittenDataIsNoHang() {
+    RunOutcome outcome =
+        runScript(
+            "steps: [{write_sized: {bytes: 10MB, count: 1, optional: true}}]",
+            environment -> runIterations(180_000_000, 3));
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void endlessLoopIsAHang() {
     assertThat(runTask(environment -> runIterations(Long.MAX_VALUE)).violation().rule())
         .isEqualTo(Rule.NODE_HUNG);

@@ -1,0 +1,17 @@
+# A finite loop of copies was a hang
+
+- State: fixed
+- Found by: an independent model tester
+- Test: `SchedulingTest.finiteLoopOfCopiesIsNoHang`, `InterceptionTest.chargesLittleForSmallCopies`
+
+## Symptom
+
+Draining an array of 300 KB with `System.arraycopy`, which takes 0.44 s, exceeded the loop budget.
+
+## Cause
+
+[The cost of copies](computation-escapes-work-budget.md) ignored the cache, and also applied to simulated threads, whose loops are no hangs.
+
+## Fix
+
+An operation on fewer than 2^20 elements costs a sixteenth. With `threads=simulated`, copies cost nothing, so an endless loop of them can still be an error.
