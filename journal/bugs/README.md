@@ -50,6 +50,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
 | [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | fixed | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
+| [A bitwise checksum of a large chunk was a hang](bitwise-checksum-of-chunk-is-hang.md) | fixed | `LoopBudgetTest.loopOverBitsOfUnwrittenSnapshotIsNoHang` |
 | [An embedded leader with a blocked state machine kept leading](blocked-state-machine-keeps-leading.md) | fixed | `BacklogTest.leaderWithBlockedStateMachineTransfersLeadership` |
 | [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
 | [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
@@ -73,6 +74,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The code source had no parent directory](code-source-has-no-parent.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The code source named a jar that did not exist](code-source-names-missing-jar.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Without `step`, a commit after `stepped_down` needed no quorum](commit-after-step-down-passes-without-steps.md) | fixed | `LeadershipEndTest` |
+| [A common comparator made all nodes share an unrelated field](comparator-links-field-with-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [Concatenating the files of a trace discarded its steps](concatenated-files-ignore-steps.md) | fixed | `TraceReadingTest.ordersConcatenatedFilesByStep` |
 | [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
 | [Concurrent large requests make the leader run out of heap](concurrent-large-writes-exhaust-heap.md) | fixed | `MemoryLimitIT.answersLargestRequestOnEachConnection`, `HttpConnectionTest.largeRequestWaitsForPermitOrGets503` |
@@ -129,9 +131,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
+| [A failed start replaced a baseline in `previous/`](failed-start-replaces-baseline-in-previous.md) | fixed | `OutputReuseIT.aFailureMovesNothingThatTheCommandWouldKeep` |
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [A finite loop of copies was a hang](finite-copy-loop-hangs-with-simulated-threads.md) | fixed | `SchedulingTest.finiteLoopOfCopiesIsNoHang`, `InterceptionTest.chargesLittleForSmallCopies` |
 | [`fleet runs` crashed on a task that a worker had refused](fleet-runs-crashes-on-refused-task.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
 | [`fleet runs` printed runs that were never made](fleet-runs-differs-for-stopped-task.md) | fixed | `FleetTaskRunnerIT.aStoppedTaskWithEnlargedRunsCanBeRepeated` |
 | [`fleet runs` exited with 1 if its JVM could not start](fleet-runs-jvm-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
@@ -180,6 +184,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A crash window was reported as needing a power loss](incidental-power-loss-in-shrunk-run.md) | fixed | `AttributionIT.windowsOfOneBugAreOneGroupAndNeedNoPowerLoss` |
 | [Included files used up `--time-limit`](include-consumes-time-limit.md) | fixed | `BaselineChainIT.noOtherTaskUsesTheTimeLimitOfTheSearch` |
 | [A step that failed in every repetition passed](incomplete-step-in-cycle-passes.md) | fixed | `ClusterRunTest.stepThatCompletesInNoRepetitionPreventsAPass` |
+| [A node's initializer read an empty copy of an enum's registry](initializer-reads-empty-enum-registry.md) | fixed | `EnumRegistryTest.reportsEscapeIfHelperOfInitializerUsesRegistry` |
 | [`check` deleted its own baseline or input in `previous/`](input-in-previous-is-deleted.md) | fixed | `OutputDirectoryTest.refusesToReplaceAnInputInPrevious`, `OutputReuseIT.refusesABaselineThatItWouldReplace` |
 | [An install sweep omitted the end of the install](install-phase-ends-early.md) | fixed | `SweepCompletenessTest.installSweepIncludesTheCallsThatFollowThePhase` |
 | [An install sweep omits work that a timer delays](install-sweep-misses-delayed-work.md) | fixed | `SearchLimitsIT.installSweepIncludesWorkThatATimerDelays` |
@@ -294,6 +299,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `step`, a recovery could treat an uncommitted entry as committed](recovered-commit-passes-without-steps.md) | fixed | `LeadershipEndTest.rejectsARecoveredCommitThatNoLeaderMade` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
 | [A power loss during recovery tore both slots of the acknowledged index](recovery-tears-both-index-slots.md) | fixed | `LastBatchRecoveryTest.repeatsInterruptedIndexWriteInTheSameSlot` |
+| [The reference instance got an object of the nodes' class loader](reference-instance-gets-provider-of-nodes.md) | fixed | `WorkloadIT.reportsEscapeForObjectOfOtherClassLoader` |
 | [Node A and a workload's reference instance erased each other's beans](reference-instance-replaces-bean-server.md) | fixed | `BeanServerTest.separatesIncarnationsWithEqualNodeId` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
@@ -336,6 +342,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
 | [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [The order of a shared map of enum keys could pass](shared-enum-map-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
 | [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExcuseTest.onlyItsRemainderEndsTheExcuseOfAShortWrite` |

@@ -85,10 +85,13 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
-  /** Does the same for a command that has failed before it knew its inputs. It deletes no file. */
-  public void archiveWithUnknownInputs() throws IOException {
+  /**
+   * Does the same for a command that has failed before it knew its inputs. It deletes no file, and
+   * moves none if that would replace {@code baseline}.
+   */
+  public void archiveWithUnknownInputs(@Nullable Path baseline) throws IOException {
     if (lock != null) {
-      ReportArchive.archiveWithUnknownInputs(path, backupDirectory);
+      ReportArchive.archiveWithUnknownInputs(path, baseline, backupDirectory);
     }
   }
 

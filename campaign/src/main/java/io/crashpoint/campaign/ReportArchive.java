@@ -82,12 +82,13 @@ final class ReportArchive {
    * Moves a finished report for a command whose inputs are unknown. Any finding or jar may be one,
    * so those also stay, and the report in previous/ moves to {@code backupDirectory}.
    */
-  static void archiveWithUnknownInputs(Path directory, Path backupDirectory) throws IOException {
+  static void archiveWithUnknownInputs(
+      Path directory, @Nullable Path baseline, Path backupDirectory) throws IOException {
     List<String> names = listFinishedReport(directory, new FileManifest(directory));
-    if (names.isEmpty()) {
+    Path previous = directory.resolve(PREVIOUS);
+    if (names.isEmpty() || isInput(previous, findRealPaths(Stream.ofNullable(baseline).toList()))) {
       return;
     }
-    Path previous = directory.resolve(PREVIOUS);
     for (String name : listReportNames(previous, new FileManifest(previous), names)) {
       if (Files.exists(previous.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
         DurableFiles.moveFile(

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The start of a campaign in an output directory that holds a finished report. */
@@ -68,6 +69,26 @@ class OutputReuseIT {
 
     assertThat(result.errors()).contains("would replace its own input out/previous");
     assertThat(directory.resolve("out/summary.json")).hasContent(SUMMARY);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "-Xmx1k, --baseline out/previous --output out, 3",
+    "-Xmx1k, --output out --baseline=out/previous, 3",
+    "-Xmx1k, --help --output out, 3",
+    "-Xmx1g, --unknown --baseline out/previous --output out, 2",
+    "-Xmx1g, missing.yaml --baseline out/previous --output out, 2"
+  })
+  void aFailureMovesNothingThatTheCommandWouldKeep(
+      String jvmOption, String arguments, int expectedStatus) throws IOException {
+    writeReport();
+
+    new Launcher(directory, Map.of("JAVA_OPTS", jvmOption))
+        .runCommand((Object[]) ("check " + arguments).split(" "))
+        .assertStatus(expectedStatus);
+
+    assertThat(directory.resolve("out/summary.json")).hasContent(SUMMARY);
+    assertThat(directory.resolve("out")).isDirectoryNotContaining("glob:**/replaced-*");
   }
 
   @Test
