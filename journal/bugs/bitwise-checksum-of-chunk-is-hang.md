@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a campaign on `legal/files-verified-bitwise`
-- Test: `LoopBudgetTest.loopOverBitsOfUnwrittenSnapshotIsNoHang`
+- Test: `LoopBudgetTest.loopOverBitsOfUnwrittenDataIsNoHang`
 
 ## Symptom
 
