@@ -50,7 +50,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
 | [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | fixed | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
-| [A bitwise checksum of a large chunk was a hang](bitwise-checksum-of-chunk-is-hang.md) | fixed | `LoopBudgetTest.loopOverBitsOfUnwrittenSnapshotIsNoHang` |
+| [A bitwise checksum of a large chunk was a hang](bitwise-checksum-of-chunk-is-hang.md) | fixed | `LoopBudgetTest.loopOverBitsOfUnwrittenDataIsNoHang` |
 | [An embedded leader with a blocked state machine kept leading](blocked-state-machine-keeps-leading.md) | fixed | `BacklogTest.leaderWithBlockedStateMachineTransfersLeadership` |
 | [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
 | [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
