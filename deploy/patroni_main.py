@@ -9,6 +9,7 @@ from patroni.dcs.etcd import Etcd, EtcdClient
 from patroni.dcs.etcd3 import Etcd3, Etcd3Client
 from patroni.ha import Ha
 from patroni.postgresql import Postgresql
+from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.rewind import Rewind
 
 CONFIG_DIRECTORY = Path(__file__).parent
@@ -68,6 +69,22 @@ def rewind_only_replicated_log(execute: Method, *arguments: Any) -> Any:
     return run_check("check-rewind") and execute(*arguments)
 
 
+def is_rewind_incomplete() -> bool:
+    """check-data-directory writes crashpoint.rewound before the server removes backup_label."""
+    try:
+        return b"BACKUP METHOD: pg_rewind" in (DATA_DIRECTORY / "backup_label").read_bytes()
+    except FileNotFoundError:
+        return (DATA_DIRECTORY / "crashpoint.rewound").exists()
+
+
+def rename_rewound_standby(get_parameters: Method, *arguments: Any) -> Any:
+    """run-patroni may discard a member until its rewind is complete. Under this name, it acknowledges no commit."""
+    parameters = get_parameters(*arguments)
+    if parameters and is_rewind_incomplete():
+        parameters["application_name"] = "rewound_" + parameters["application_name"]
+    return parameters
+
+
 if __name__ == "__main__":
     # Only monitor-member creates the leader key, so a primary whose key has expired becomes a standby.
     wrap_method(Etcd, "_do_attempt_to_acquire_leader", return_false)
@@ -79,5 +96,6 @@ if __name__ == "__main__":
     wrap_method(Ha, "bootstrap", bootstrap_only_empty_store)
     wrap_method(Postgresql, "promote", promote_with_marker)
     wrap_method(Rewind, "execute", rewind_only_replicated_log)
+    wrap_method(ConfigHandler, "primary_conninfo_params", rename_rewound_standby)
     PROMOTION_MARKER.unlink(missing_ok=True)
     main()

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.cli.TestStore.Roles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,6 +65,58 @@ final class StoreRewindCheck {
       store.killMembers(roles.synchronous(), roles.asynchronous());
       store.startMembers(0, 1, 2);
       store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+
+  /** run-patroni may discard such a member, so it must hold no commit's second copy. */
+  @Test
+  void streamsAsynchronouslyUntilRewindIsComplete() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int formerPrimary = replacePrimary(store).primary();
+      store.queryPrimary("ALTER SYSTEM SET log_connections = on");
+      store.queryPrimary("SELECT pg_reload_conf()");
+      store.startMembers(formerPrimary);
+      store.waitForLog(formerPrimary, "pg_rewind exit code=0");
+      store.waitUntilReady();
+      Matcher firstConnection =
+          Pattern.compile("user=replicator application_name=(\\S*member" + formerPrimary + ")")
+              .matcher(
+                  Files.readString(
+                      directory.resolve("patroni-" + store.findRoles().primary() + ".log")));
+      assertThat(firstConnection.find()).isTrue();
+      assertThat(store.queryPrimary("SHOW synchronous_standby_names").split(","))
+          .contains("member" + formerPrimary)
+          .doesNotContain(firstConnection.group(1));
+    }
+  }
+
+  @Test
+  void keepsDirectorySuspectAfterRewind() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      int formerPrimary = replacePrimary(store).primary();
+      TestFleet.waitUntil(
+          "the primary allows a rewind",
+          () ->
+              store.queryPrimary("SELECT pg_read_file('crashpoint.state')").endsWith("replicated"));
+      int standby =
+          Integer.parseInt(
+              store.queryPrimary("SELECT substr(application_name, 7) FROM pg_stat_replication"));
+      // Without this standby, run-patroni cannot discard the suspect directory at its start.
+      List<ProcessHandle> paused =
+          store.listProcesses(standby).stream()
+              .filter(process -> !process.info().commandLine().orElse("").contains("/run-etcd"))
+              .toList();
+      TestFleet.sendSignal("STOP", paused);
+      Path memberDirectory = directory.resolve("store-" + formerPrimary);
+      Path marker = Files.createFile(memberDirectory.resolve("postgres/crashpoint.suspect"));
+      store.startMembers(formerPrimary);
+      store.waitForLog(formerPrimary, "pg_rewind exit code=0");
+      store.commitAndAudit();
+      assertThat(marker).exists();
+      TestFleet.sendSignal("CONT", paused);
+      store.waitUntilReady();
+      assertThat(memberDirectory.resolve("postgres.damaged")).exists();
       store.commitAndAudit();
     }
   }
