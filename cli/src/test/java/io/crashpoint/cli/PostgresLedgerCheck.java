@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -59,6 +60,21 @@ final class PostgresLedgerCheck {
         .isInstanceOfAny(LedgerException.class, NotDurableException.class);
     assertThatThrownBy(() -> ledger.artifacts().saveArtifact(CONTENT))
         .hasMessageContaining(name + " is 'off'");
+  }
+
+  @Test
+  void countsChangedRowsIfUrlEnablesBatchRewriting() throws Exception {
+    try (Ledger rewriting = Ledger.openUrl(store.readUrl() + "&reWriteBatchedInserts=true")) {
+      int[] changedCounts =
+          rewriting
+              .database()
+              .runTransaction(
+                  transaction ->
+                      transaction.executeBatch(
+                          "INSERT INTO clock VALUES (?, 0, 0) ON CONFLICT DO NOTHING",
+                          List.of(new Object[] {"build"}, new Object[] {"build"})));
+      assertThat(changedCounts).containsExactly(1, 0);
+    }
   }
 
   @Test

@@ -74,7 +74,8 @@ final class PrimaryDataSource extends PGSimpleDataSource {
             host -> host.equals(failed.toString()) || host.equals(failed.getHost())));
   }
 
+  /** A rewritten batch has no update counts. The driver uses a parameter's last value. */
   private synchronized String formatUrl() {
-    return url.formatUrl(hosts);
+    return url.formatUrl(hosts) + "&reWriteBatchedInserts=false";
   }
 }
