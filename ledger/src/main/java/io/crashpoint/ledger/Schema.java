@@ -93,6 +93,11 @@ final class Schema {
           """,
           """
           ALTER TABLE waiting_outcome ADD COLUMN late_summary BYTEA
+          """,
+          // As in CampaignTable.markReported. A reported_at of 0 marks an interrupted deletion.
+          """
+          UPDATE campaign SET submission_key = id, reported_at = NULL
+          WHERE state IN ('FAILED', 'ROLLED_BACK') AND reported_at > 0
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

@@ -123,6 +123,27 @@ final class ReleaseLedgerTest {
         .isEmpty();
   }
 
+  /** Release 0.3.0 also started the retention period of a campaign without an outcome. */
+  @ParameterizedTest
+  @ValueSource(strings = {"FAILED", "ROLLED_BACK"})
+  void keepsReportedCampaignWithoutOutcome(String state) throws IOException {
+    String url = copyLedger(4);
+    List<String> expectedIds =
+        queryRows(
+            url,
+            "UPDATE campaign SET state = '%s', reported_at = 1 WHERE state = 'RUNNING' RETURNING id"
+                .formatted(state),
+            row -> row.getString(1));
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      ledger.campaigns().pruneCampaigns(Duration.ZERO);
+      assertThat(ledger.campaigns().findCampaign(expectedIds.get(0))).isPresent();
+    }
+    assertThat(
+            queryRows(
+                url, "SELECT id FROM campaign WHERE submission_key = id", row -> row.getString(1)))
+        .isEqualTo(expectedIds);
+  }
+
   /** The ledger of release 0.3.0 holds a reported campaign, and one with a leased task. */
   @Test
   void keepsTasksAndCancelsRunningCampaign() throws IOException {
