@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
@@ -124,6 +125,15 @@ class SimulationTest {
 
     assertThatThrownBy(() -> Simulation.runScenario(TARGET, createScenario(SCRIPT), listener))
         .hasMessage("listener failed");
+  }
+
+  /** Each exception handler of a rewritten library starts with this call. */
+  @Test
+  void caughtOutOfMemoryErrorEndsRunOfTargetWithoutThreads() {
+    OutOfMemoryError error = new OutOfMemoryError("heap");
+
+    assertThatThrownBy(() -> runScript(SCRIPT, environment -> UnsupportedCalls.checkCaught(error)))
+        .isSameAs(error);
   }
 
   @Test
