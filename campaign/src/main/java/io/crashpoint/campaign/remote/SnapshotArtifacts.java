@@ -23,7 +23,7 @@ final class SnapshotArtifacts {
     this.artifacts = artifacts;
   }
 
-  /** Returns a codec that encodes snapshots and evidence as their hashes. */
+  /** Returns a codec that encodes snapshots, evidence and summary batches as their hashes. */
   TaskCodec createCodec() {
     return createArtifactCodec(this::writeSnapshot, this::readSnapshot);
   }
@@ -39,7 +39,9 @@ final class SnapshotArtifacts {
         writer,
         reader,
         source -> EvidenceArtifact.writeEvidence(artifacts, codec, source),
-        hash -> new EvidenceArtifact(artifacts, codec, hash));
+        hash -> new EvidenceArtifact(artifacts, codec, hash),
+        batch -> SummaryBatchArtifact.writeBatch(artifacts, codec, batch),
+        hash -> new SummaryBatchArtifact(artifacts, codec, hash));
   }
 
   synchronized List<String> listCachedHashes() {

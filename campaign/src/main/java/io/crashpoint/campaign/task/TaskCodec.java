@@ -14,6 +14,7 @@ import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import io.crashpoint.campaign.finding.EvidenceSource;
 import io.crashpoint.explorer.SearchSnapshot;
+import io.crashpoint.explorer.plan.SummaryBatch;
 import io.crashpoint.report.evidence.RenderedEvidence;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -51,12 +52,15 @@ public final class TaskCodec {
     mapper = createMapper();
   }
 
-  /** Encodes each snapshot and each finding's evidence as the hash that its writer gives it. */
+  /** Encodes snapshots, evidence and summary batches as the hashes that their writers give them. */
   public TaskCodec(
       Function<SearchSnapshot, String> writer,
       Function<String, SearchSnapshot> reader,
       Function<EvidenceSource, String> evidenceWriter,
-      Function<String, EvidenceSource> evidenceReader) {
+      Function<String, EvidenceSource> evidenceReader,
+      Function<SummaryBatch, String> batchWriter,
+      Function<String, SummaryBatch> batchReader) {
+    addConversion(SummaryBatch.class, String.class, batchWriter, batchReader);
     addConversion(EvidenceSource.class, String.class, evidenceWriter, evidenceReader);
     addConversion(SearchSnapshot.class, String.class, writer, reader);
     mapper = createMapper();
