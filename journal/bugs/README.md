@@ -32,7 +32,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
-| [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | none, because none has recurred |
+| [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
@@ -46,6 +46,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Restoring one node made the two running voters lost](backup-after-restore-point-makes-majority-lost.md) | fixed | `AbandonedBranchTest.stampsOfAbandonedBranchMakeNoVoterLost` |
 | [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | `AbandonedBranchTest.laterRestoreOutranksEarlierRestore`, `restoreWithoutTrustedElectionOutranksAbandonedBranch` |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
+| [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
@@ -64,6 +65,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A bug of the earlier build caught any canary](canary-caught-by-earlier-build.md) | fixed | `CanaryIT.ignoresMutedFindingsAndTheBugsOfAnEarlierBuild` |
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | fixed | `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks` |
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
+| [A library without threads could hide an `OutOfMemoryError`](caught-out-of-memory-passes-without-threads.md) | fixed | `SimulationTest.caughtOutOfMemoryErrorEndsRunOfTargetWithoutThreads` |
 | [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
 | [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
 | [A pure helper made a class nested in an enum shared](class-nested-in-enum-shares-node-state.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
@@ -316,15 +318,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
+| [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopRightAfterRewind`, `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy`, `trustsCopyOfStoppedServerWithNewTimes` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
 | [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
 | [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | `RestoredMajorityTest.intactVoterStopsUntilItIsEmptied` |
 | [`RESTORED` was forgotten if recovery did not finish](restored-mode-lost-in-recovery.md) | fixed | `LostVoterTest.restoredModeSurvivesFailedRecovery` |
+| [Retention deleted a failed campaign that 0.3.0 had reported](retention-deletes-failed-campaign-of-earlier-release.md) | fixed | `ReleaseLedgerTest.keepsReportedCampaignWithoutOutcome` |
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
 | [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
 | [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
+| [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
 | [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | `StoreRewindCheck` |
 | [A trace that began inside an incarnation was checked against no voters](rotated-trace-skips-quorum-rules.md) | fixed | `TraceStartTest.checksQuorumsByTheVotersOfASavedSnapshot` |
 | [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
@@ -438,6 +443,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`fleet runs` exited with 0 after violations](w1-fleet-runs-exits-zero.md) | fixed | `FleetTaskRunnerIT.aRepeatedTaskHasTheVerdictOfItsRuns` |
 | [The jgroups-raft adapter removed the last voter](w19-jgroups-adapter-removes-last-voter.md) | fixed | `ThreadedTargetsIT.jgroupsAdapterKeepsLastVoterAfterInheritedRemoval` |
 | [`validate` reports lost data after a safe, unannounced restore](w24-validate-alarms-after-safe-restore.md) | fixed | `RestoreIT.tracePassesAfterUnannouncedVolumeSnapshot`, `TraceFileTest.revealsRollbackWithinIncarnation` |
+| [One slow task could fail a campaign with millions of `--runs`](waiting-summaries-exceed-merge-limit.md) | fixed | `SummaryBatchTest` |
 | [The watchdog once crashed JDK 25](watchdog-crashed-jdk-25.md) | fixed | `.ci/watchdog` |
 | [Weak and identity maps differ from the JDK's](weak-and-identity-maps-differ.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [A -D option that only a worker had turned a violation into a pass](worker-only-property-hides-bug.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: a benchmark
-- Test: none, because none has recurred
+- Test: `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes
 
 ## Symptom
 
@@ -14,6 +14,14 @@ A load test of an earlier design stopped after 578 s. A campaign on a faulty lib
 Unknown; no logs were kept. The code of the second was [replaced](../task-leases.md). The first may only have been slow.
 So may the third: one Shrink task [can take minutes](costly-attribution-delays-report.md), and its upload waits 60 s for a silent coordinator.
 A review of the leases, transfers and run bounds found no wait without an end.
+
+Later bugs stop a fleet too, but none is a proven cause:
+
+| Bug | Fit |
+|---|---|
+| [A paused commit probe](paused-probe-blocks-all-coordinators.md) | The probe is newer than the first two stops. The bug also needs a paused or unreachable coordinator |
+| [Preemption of a finished task](preemption-reopens-finished-task.md) | It fits the first if a worker restarted during the outage, and its task was preempted |
+| [A restart after a rewind](restart-after-rewind-blocks-election.md) | It fits the first if a failover came just before the power loss |
 
 ## Fix
 

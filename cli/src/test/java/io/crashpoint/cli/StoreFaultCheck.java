@@ -39,8 +39,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Fails one member of the replicated store at a time under load. It needs the packages that
- * .ci/fleet installs.
+ * Fails members of the replicated store under load. It needs the packages that .ci/fleet installs.
  */
 final class StoreFaultCheck {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -109,6 +108,22 @@ final class StoreFaultCheck {
 
     // The same standby returns with a disk that a power loss has damaged.
     killMember(standby, "truncate -s 0 fleet/store-" + standby + "/postgres/global/pg_control");
+    fleet.finishAndAuditCampaign(check, "first", "second");
+  }
+
+  @Test
+  void finishesCampaignAfterPowerLossOfAllMembers() throws Exception {
+    fleet.startWorker("first", fleet.createProxies());
+    fleet.startWorker("second", fleet.createProxies());
+    Process check = fleet.startCampaign(600);
+    fleet.waitForProgress();
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      processes.addAll(listMemberProcesses(index));
+    }
+    TestFleet.sendSignal("STOP", processes);
+    TestFleet.sendSignal("KILL", processes);
+    assertThat(check.isAlive()).isTrue();
     fleet.finishAndAuditCampaign(check, "first", "second");
   }
 
