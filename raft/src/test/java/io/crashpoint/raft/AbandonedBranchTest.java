@@ -1,6 +1,7 @@
 package io.crashpoint.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -51,6 +52,23 @@ class AbandonedBranchTest {
 
       assertMajorityKeepsItsHistory();
     }
+  }
+
+  /** Expected failure (fast-clock-disables-restore-order): the abandoned "x" replaces "b". */
+  @Test
+  void laterRestoreOutranksEarlierRestoreAfterFastClock() throws IOException {
+    cluster.wallClockOffsetMillis = 86_400_000;
+    restoreGroup();
+    cluster.awaitLeader();
+    cluster.runFor(100);
+    cluster.wallClockOffsetMillis = 0;
+    for (int nodeId : VOTERS) {
+      TestFiles.deleteTree(directory.resolve("first-" + nodeId));
+    }
+    saveBackup("first");
+
+    assertThatThrownBy(() -> laterRestoreOutranksEarlierRestore(StartMode.RESTORED))
+        .hasMessageContaining("\"axc\"");
   }
 
   @Test
@@ -124,6 +142,8 @@ class AbandonedBranchTest {
     for (int nodeId : VOTERS) {
       restoreNode(nodeId, "first", StartMode.TRUSTED);
     }
+    // Trusted candidates can depose each other, which fails a pending write.
+    cluster.runFor(1000);
     VOTERS.forEach(cluster::waitUntilConfirmed);
   }
 

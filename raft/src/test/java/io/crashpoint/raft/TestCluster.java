@@ -112,6 +112,7 @@ final class TestCluster implements AutoCloseable {
   private Predicate<Message> messageFilter = message -> true;
   private long timeMillis;
   private long sequence;
+  long wallClockOffsetMillis;
 
   /** Formats and starts nodes 0 to {@code nodeCount - 1}; the first {@code voterCount} vote. */
   TestCluster(Path rootDirectory, RaftSettings settings, int voterCount, int nodeCount)
@@ -166,7 +167,7 @@ final class TestCluster implements AutoCloseable {
             () -> timeMillis,
             random,
             this::sendMessage,
-            () -> START_UNIX_MILLIS + timeMillis);
+            () -> START_UNIX_MILLIS + wallClockOffsetMillis + timeMillis);
     member.node =
         RaftNode.startNode(
             nodeId,
