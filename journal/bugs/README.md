@@ -166,6 +166,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
 | [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
 | [`HEAD` requests skipped the health check and the token](head-request-skips-health-and-token.md) | fixed | `CoordinatorTest.answersHeadRequestsLikeGet` |
+| [The thread count ignored the heap that long runs need](heap-estimate-ignores-operations.md) | fixed | `OperationHeapTest` |
 | [Without threads, the library saw the checker's heap size](heap-size-leaks-without-threads.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants` |
 | [A wait for a worker's heap used up the time limit](heap-wait-consumes-time-limit.md) | fixed | `WorkerFailureTest.countsNoTimeOfOutageOrSilentWorkerOrWaitingTask` |
 | [`--help` exited with 0 after a write error](help-ignores-write-errors.md) | fixed | `FailureStatusIT.aTextThatCannotBeWrittenIsAnError` |

@@ -11,6 +11,9 @@ public record HeapEstimate(long runBytes) {
   private static final long BYTES_PER_SNAPSHOT_BYTE = 20;
   private static final long BASE_BYTES = 64 << 20;
 
+  /** See journal/bugs/heap-estimate-ignores-operations.md for the measurement. */
+  private static final long BYTES_PER_OPERATION = 1_500;
+
   public static HeapEstimate estimateRun(CampaignConfig config) {
     long snapshotBytes =
         config.profiles().stream()
@@ -22,7 +25,13 @@ public record HeapEstimate(long runBytes) {
                 Math::max);
     // The disks pack the padding of larger snapshots.
     long storedBytes = Math.min(snapshotBytes, 2 * PaddingIndex.MIN_SNAPSHOT_BYTES);
-    return new HeapEstimate(BASE_BYTES + BYTES_PER_SNAPSHOT_BYTE * storedBytes);
+    long operationCount =
+        config.profiles().stream()
+            .flatMap(profile -> profile.getChoices(Setting.WRITES).stream())
+            .reduce(0L, Math::max);
+    return new HeapEstimate(
+        Math.max(BASE_BYTES, BYTES_PER_OPERATION * operationCount)
+            + BYTES_PER_SNAPSHOT_BYTE * storedBytes);
   }
 
   /** Returns how many runs fit in {@code heapBytes}, from 1 to {@code maxThreadCount}. */
