@@ -27,9 +27,14 @@ abstract class RollbackFixture {
   TestCluster cluster;
   String defaultHome = TestCluster.HOME;
 
-  /** Starts voter N from the build in {@code homes[N]}, and waits for a first write. */
+  /**
+   * Starts voter N from the build in {@code homes[N]}, newest build first, and waits for a first
+   * write.
+   */
   void startVoters(List<String> homes) throws Exception {
-    cluster = new TestCluster(directory.resolve("cluster"), homes.size(), SETTINGS);
+    // An earlier release cannot read the storage that a later one formats.
+    String oldestHome = homes.get(homes.size() - 1);
+    cluster = new TestCluster(oldestHome, directory.resolve("cluster"), homes.size(), SETTINGS);
     for (int nodeId = 0; nodeId < homes.size(); nodeId++) {
       proxy.addNode(nodeId, cluster.getAddress(nodeId).port());
       startNode(homes.get(nodeId), nodeId, false);

@@ -30,7 +30,7 @@ class RollingUpgradeCheck {
     String previousHome = TestCluster.getHome(release);
     String upgradedHome = TestCluster.createEmbeddingHome(home);
     List<Operation> history;
-    try (TestCluster cluster = new TestCluster(directory, 3, SETTINGS)) {
+    try (TestCluster cluster = new TestCluster(previousHome, directory, 3, SETTINGS)) {
       for (int nodeId = 0; nodeId < 3; nodeId++) {
         cluster.startNode(previousHome, nodeId, List.of());
       }
