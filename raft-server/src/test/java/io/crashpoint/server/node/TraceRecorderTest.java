@@ -88,6 +88,8 @@ class TraceRecorderTest {
     "true, 4, 0, true, 220924800, REPLACED",
     "true, 300000000, 0, true, 300000001, REPLACED",
     "true, 3, 4, false, 220924800, ROLLED_BACK",
+    "true, 3, 300000000, false, 300000001, ROLLED_BACK",
+    "false, 0, 300000000, false, 300000001, REPLACED",
     "true, 4, 0, false, 220924800, UNKNOWN",
     "false, 0, 4, false, 220924800, REPLACED",
     "false, 0, 0, false, 220924800, REPLACED",
