@@ -24,6 +24,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the first row only |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
+| [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
@@ -252,6 +253,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A muted finding hid a probe's other violation](muted-finding-clears-deferred-violation.md) | fixed | `ViolationReviewTest.confirmsEveryViolationOfOneSymptom` |
 | [A new bug was counted as ongoing](new-bug-shown-as-ongoing.md) | fixed | `VerdictPropertyTest.ongoingFindingDoesNotHideANewOneOfItsGroup` |
 | [`Channels.newChannel` of a file stream was no `FileChannel`](new-channel-of-file-stream-skips-sync.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
+| [The manual's restore of one node failed on an abandoned backup](newer-backup-never-catches-up.md) | fixed | `AbandonedBranchTest.nodeWithAbandonedSnapshotCatchesUpOnceEmptied` |
 | [Two nodes ran on one directory](no-lock-on-data-directory.md) | fixed | `DirectoryLockTest.refusesSecondNodeInThisProcessAndInAnother` |
 | [A restart needed space for a copy of the last segment](no-restart-on-nearly-full-disk.md) | fixed | `LastBatchRecoveryTest.repairsUnacknowledgedBatchWithoutCopyingTheSegment` |
 | [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.refusesDirectoryOfAnotherCluster` |

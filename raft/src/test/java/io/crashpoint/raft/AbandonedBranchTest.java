@@ -105,6 +105,43 @@ class AbandonedBranchTest {
     assertMajorityKeepsItsHistory();
   }
 
+  @Test
+  void nodeWithAbandonedSnapshotCatchesUpOnceEmptied() throws IOException {
+    abandonSnapshot();
+
+    restartGroupWithCopy("abandoned", StartMode.RESTORED);
+
+    cluster.runUntil(() -> cluster.getMember(C).failure != null);
+    assertMajorityKeepsItsHistory();
+  }
+
+  /** Expected failure (restore-from-two-branches-never-serves): B is never confirmed. */
+  @Test
+  void majorityFromTwoBranchesServes() throws IOException {
+    abandonSnapshot();
+    saveBackup("newest");
+    VOTERS.forEach(cluster::stopNode);
+    cluster.runFor(RESTORE_DURATION_MILLIS);
+
+    restoreNode(A, "newest", StartMode.TRUSTED);
+    restoreNode(C, "abandoned", StartMode.TRUSTED);
+    TestFiles.deleteTree(cluster.getDirectory(B));
+    cluster.startNode(B);
+
+    assertThatThrownBy(() -> cluster.waitUntilConfirmed(B)).hasMessageContaining("virtual time");
+    assertThat(cluster.getMember(C).failure).hasMessageContaining("committed history");
+  }
+
+  private void abandonSnapshot() throws IOException {
+    cluster.writeText("x");
+    cluster.awaitText(C, "ax");
+    cluster.awaitResult(cluster.getNode(C).takeSnapshot());
+    saveBackup("abandoned");
+    restoreGroup();
+    cluster.writeText("b");
+    VOTERS.forEach(nodeId -> cluster.awaitText(nodeId, "ab"));
+  }
+
   private void assertMajorityKeepsItsHistory() throws IOException {
     cluster.runFor(2000);
     for (int nodeId : MAJORITY) {
