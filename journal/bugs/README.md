@@ -5,7 +5,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | Bug | State | Test |
 |---|---|---|
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
-| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize` |
+| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`, `failsToChargeCopiesBecauseOfOpenBug` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
@@ -42,6 +42,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The loss of an entry that was acknowledged after a gap passed](acknowledgement-after-gap-is-not-owed.md) | fixed | `HiddenQuorumTest.passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap` |
 | [An unanswered request passed on Ratis, Kafka and jgroups-raft](adapters-ignore-unanswered-requests.md) | fixed | `UnansweredRequestIT.reportsRequestThatNeverCompletes` |
 | [One client makes every node run out of heap at each start](all-nodes-exhaust-heap-before-507.md) | fixed | `MemoryLimitIT.refusesPutsWithoutSnapshotAndAfterRestart` |
+| [A short busy wait that allocates did not end](allocating-busy-wait-does-not-end.md) | fixed | `SchedulingTest.busyWaitNeedsFewIterations` |
 | [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [`fleet audit` refused a log of 0.2.0 with a retried batch](audit-rejects-acknowledgement-log-of-0.2.0.md) | fixed | `AcknowledgementTest.readsRetriedBatchOfVersion1` |
 | [`fleet audit` missed a conflict after the verdict](audit-skips-late-conflict.md) | fixed | `CoordinatorTest.auditFindsLostAndDoubleCountedResults` |
@@ -93,6 +94,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A coordinator stayed unavailable after the only store member's disk was replaced](coordinator-never-recovers-on-replaced-store.md) | fixed | `HealthTest.recoversAfterLedgerIsReplacedByEmptyDatabase` |
 | [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
 | [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown` |
+| [The charges for copies made a large initializer exceed 64 KiB](copy-charges-make-method-too-large.md) | fixed | `WorkloadIT.passesWorkloadWithLargeArrayLiteral` |
 | [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | `StoreRestoreCheck.rejectsOnlyCopyWhoseLogEndsEarly` |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
@@ -219,6 +221,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest.treatsCopyAsRestoredUntilConfirmed` |
 | [A failed run lost the other runs of its task](l6-failed-task-loses-violations.md) | fixed | `FleetTaskRunnerIT.aFailedRunCostsNoOtherRun`, `FleetTest.completesTaskWithoutStepThatEndsItsJvm`, `LedgerTest.retriesFailureOnOtherWorkerAndFinallyAlone` |
 | [A restored ledger went unnoticed after the workers restarted](l7-restored-ledger-unnoticed.md) | fixed | `FleetTest.noticesRestoredLedgerAfterWorkerRestart`, `WorkerFailureTest.noticesRestoredLedgerThatHasCountedPastLostRevision` |
+| [A lambda over an enum's registry was an escape](lambda-over-enum-registry-is-escape.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `addBesideLambda` |
 | [A lambda does not initialize its interface](lambda-skips-interface-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm`, with `initializeInterfaceOfLambda` |
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
@@ -343,6 +346,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign passed without running a script](scripted-profile-never-runs.md) | fixed | `RequiredRunsTest.scriptWithASmallWeightIsRun`, `RequiredRunsTest.scenarioThatExceedsTheRunCountPreventsAPass` |
 | [A sweep skipped second crashes after new promises](second-crash-ignores-new-promises.md) | fixed | `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`, `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise` |
 | [The first JVM moved the baseline that the second one needed](second-jvm-loses-baseline.md) | fixed | `JvmRestartIT.theSecondJvmKeepsADownloadedBaselineInItsOutputDirectory` |
+| [A workload that calls `setSerialFilter` no longer loaded](second-loader-cannot-set-serial-filter.md) | fixed | `WorkloadIT.passesWorkloadThatSetsSerialFilter` |
 | [The seed of a probe that ends its JVM can lack its crashes](seed-lacks-probe-that-ends-jvm.md) | fixed | `SearchLimitsIT.hostHasTheSeedOfEveryProbe`, `ProbeEnvironmentTest.publishedSeedReplaysACrashAtTheEndOfTheRecovery` |
 | [The seed of an error lacked its probe's second crash](seed-of-failed-probe-passes.md) | fixed | `ProbeEnvironmentTest.seedOfAnErrorIncludesTheSecondCrashOfItsProbe` |
 | [A node that started from a peer's data hid unsafe voter changes](seeded-node-hides-unsafe-voter-change.md) | fixed | `TraceStartTest.checksTheEntriesThatANewNodeCopiedFromAPeer` |

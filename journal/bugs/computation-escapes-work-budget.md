@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a benchmark](../second-upstream-score.md)
-- Test: `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize`
+- Test: `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`, `failsToChargeCopiesBecauseOfOpenBug`
 
 ## Symptom
 
@@ -18,10 +18,12 @@ Most of the six runs were not investigated.
 In part. A run that still makes storage calls [is no error](slow-correct-run-outlasts-time-limit.md) at the time limit, and one that does not
 end [costs no other run](loop-outside-library-ends-search.md).
 
-`CopyCosts` charges the loop budget one iteration for 64 array elements that a library allocates, fills, copies or hashes. An endless loop that
-fills 64 MiB is now a hang. With 256 elements, its replay took 45 s. Charging the work budget or virtual time was rejected, because
-either would change schedules. The six runs were not repeated.
-[Small copies cost less, and those of simulated threads nothing](finite-copy-loop-hangs-with-simulated-threads.md).
+An attempt to charge the loop budget for each array that a library allocates, fills, copies or hashes failed, and was deleted. It made an
+endless loop that fills 64 MiB a hang, but broke three correct programs: [a finite loop of copies](finite-copy-loop-hangs-with-simulated-threads.md),
+[a busy wait that allocates](allocating-busy-wait-does-not-end.md) and [a large table](copy-charges-make-method-too-large.md).
+Lower costs only moved the size at which a finite loop was blamed. That endless loop is again an `error`, and never a pass.
+
+Charging the work budget or virtual time was rejected, because either would change schedules. The six runs were not repeated.
 
 A loop inside the JDK or a dependency stays an `error`, never a pass. A limit on real time would make a verdict depend on the machine.
 A dependency fills its static caches in whichever run uses it first, so its iteration counts are no function of the seed.

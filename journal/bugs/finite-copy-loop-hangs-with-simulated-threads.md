@@ -14,4 +14,4 @@ Draining an array of 300 KB with `System.arraycopy`, which takes 0.44 s, exceede
 
 ## Fix
 
-An operation on fewer than 2^20 elements costs a sixteenth. With `threads=simulated`, copies cost nothing, so an endless loop of them can still be an error.
+Copies cost nothing again, so an endless loop of them is an error. A first fix made small copies cheaper, which only moved the limit.

@@ -15,3 +15,4 @@ Since [an earlier fix](enum-registry-shares-unrelated-field.md), each node's ini
 ## Fix
 
 An initializer that reads the registry after it has used the enum is an escape. Sharing the derived fields was rejected, because they may be mutable.
+With 0.3.0 the same program was an error too.

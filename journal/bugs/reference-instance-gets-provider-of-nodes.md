@@ -15,4 +15,5 @@ A workload that registered a security provider, and cast it to its own class, go
 ## Fix
 
 A failed cast between two classes of one name is an escape. Such a workload must construct its provider.
-A setting that the JDK accepts only once, such as `setSerialFilter`, still fails the second load.
+It passed with 0.3.0, so the changelog has that step. A provider list for each loader was rejected, because the JDK's own lookups would not use it.
+Removing the second loader was rejected too, because a false pass is worse than an escape. See also [`setSerialFilter`](second-loader-cannot-set-serial-filter.md).

@@ -91,8 +91,29 @@ class WorkloadIT {
         .doesNotContain("violation[");
   }
 
-  /** Returns the output of a campaign whose workload adds {@code expression} to its state. */
+  @Test
+  void passesWorkloadThatSetsSerialFilter() throws Exception {
+    String initializer =
+        "static { ObjectInputFilter.Config.setSerialFilter(ObjectInputFilter.Config.createFilter(\"maxdepth=500\")); }";
+    assertThat(checkWorkload(initializer, "1")).contains("pass: 0 findings");
+  }
+
+  @Test
+  void passesWorkloadWithLargeArrayLiteral() throws Exception {
+    String table =
+        "static class Table { static final int[][] ROWS = {" + "{10,20,7},".repeat(2_600) + "}; }";
+    assertThat(checkWorkload(table, "Table.ROWS[0][0]")).contains("pass: 0 findings");
+  }
+
   private String checkApplyExpression(String expression) throws Exception {
+    return checkWorkload("", expression);
+  }
+
+  /**
+   * Returns the output of a campaign whose workload declares {@code members}, and adds {@code
+   * expression} to its state.
+   */
+  private String checkWorkload(String members, String expression) throws Exception {
     Path sources = directory.resolve("sources");
     Path services = Files.createDirectories(sources.resolve("META-INF/services"));
     Files.writeString(services.resolve(Workload.class.getName()), "HashWorkload");
@@ -107,10 +128,12 @@ class WorkloadIT {
             public class HashWorkload implements Workload, WorkloadState {
               record Key(Month month, int hash) { Key(Month month) { this(month, month.hashCode()); } }
               static final Map<Key, Integer> VALUES = new HashMap<>(Map.of(new Key(Month.MAY), 1));
-              enum Side { DEBIT, CREDIT; static final Map<Side, Integer> FEES = new HashMap<>(Map.of(DEBIT, 1, CREDIT, 2)); }
+              enum Side { DEBIT, CREDIT; static final Map<Side, Integer> FEES = new HashMap<>();
+                static { FEES.put(DEBIT, 1); FEES.put(CREDIT, 2); } }
               static class Provider extends java.security.Provider { Provider() { super("Test", "1", ""); } }
               static { java.security.Security.addProvider(new Provider()); }
               static final Set<String> NAMES = Set.of("a", "bc");
+              %s
               long appliedIndex, digest;
               public byte[] createCommand(java.util.random.RandomGenerator random, int size) { return new byte[1]; }
               public WorkloadState openState(java.nio.file.Path directory) { return new HashWorkload(); }
@@ -126,7 +149,7 @@ class WorkloadIT {
               }
             }
             """
-                .formatted(expression));
+                .formatted(members, expression));
     Path target = buildTarget();
     runTool("javac", "--release", "17", "-proc:none", source.toString());
     runTool(

@@ -19,7 +19,8 @@ class EnumRegistryTest {
         "readBackingField",
         "addToUnrelatedField",
         "addBesideViewAndFactory",
-        "addBesideComparator"
+        "addBesideComparator",
+        "addBesideLambda"
       })
   void readsAliasOfRegistryLikeRealJvm(String methodName, @TempDir Path home) throws Exception {
     Object expected = RegistryLibrary.class.getMethod(methodName).invoke(null);
@@ -33,7 +34,7 @@ class EnumRegistryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"addBesideHelper", "readDerivedSize"})
+  @ValueSource(strings = {"addBesideHelper", "readDerivedSize", "addBesideCalledLambda"})
   void reportsEscapeIfHelperOfInitializerUsesRegistry(String methodName, @TempDir Path home)
       throws Exception {
     try (LoadedTarget target =

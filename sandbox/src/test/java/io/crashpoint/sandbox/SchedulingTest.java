@@ -48,6 +48,12 @@ class SchedulingTest {
         .hasMessageContaining("deadlock");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SchedulingLibrary.countQueuePolls", "FixtureTarget.countFlagPolls"})
+  void busyWaitNeedsFewIterations(String methodName) {
+    assertThat((Integer) new FixtureNode(1).callMethod(target, methodName)).isLessThan(2_000_000);
+  }
+
   @Test
   void finiteLoopOfCopiesIsNoHang() {
     assertThat(new FixtureNode(1).callMethod(target, "LoopLibrary.repeatCopy", "fill")).isNull();

@@ -96,9 +96,26 @@ public final class EnumRegistries {
         isReadAfterEnum
             || instructions.stream()
                 .filter(instruction -> !(instruction instanceof FieldInsnNode))
+                .filter(instruction -> !isUncalledLambda(instruction, outer, nested))
                 .flatMap(instruction -> listAccesses(instruction, outer, nested).stream())
                 .anyMatch(access -> sharedNames.contains(access.name));
     return new SharedFields(sharedNames, isUsedByHelper);
+  }
+
+  /**
+   * Returns whether {@code instruction} creates a lambda for a field that the initializer of {@code
+   * nested} never reads.
+   */
+  private static boolean isUncalledLambda(
+      AbstractInsnNode instruction, ClassNode outer, ClassNode nested) {
+    return instruction instanceof InvokeDynamicInsnNode
+        && instruction.getNext() instanceof FieldInsnNode store
+        && store.getOpcode() == Opcodes.PUTSTATIC
+        && store.owner.equals(nested.name)
+        && listAccesses(createInitializerCall(nested), outer, nested).stream()
+            .noneMatch(
+                access ->
+                    access.getOpcode() == Opcodes.GETSTATIC && access.name.equals(store.name));
   }
 
   /**

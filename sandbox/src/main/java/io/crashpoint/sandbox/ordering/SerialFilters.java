@@ -39,6 +39,16 @@ public final class SerialFilters {
                         info.streamBytes())));
   }
 
+  /** Each class loader or incarnation may set the JVM's filter to the same pattern. */
+  @Replaces(ObjectInputFilter.Config.class)
+  public static synchronized void setSerialFilter(ObjectInputFilter filter) {
+    // The text of a filter from createFilter is its pattern.
+    ObjectInputFilter currentFilter = ObjectInputFilter.Config.getSerialFilter();
+    if (currentFilter == null || !currentFilter.toString().equals(filter.toString())) {
+      ObjectInputFilter.Config.setSerialFilter(filter);
+    }
+  }
+
   private static @Nullable Class<?> findOriginal(@Nullable Class<?> type) {
     if (type == SeededIdentityMap.class) {
       return IdentityHashMap.class;

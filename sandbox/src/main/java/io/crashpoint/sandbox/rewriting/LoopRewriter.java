@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.classes.CopyCosts;
 import io.crashpoint.sandbox.classes.LoopShapes;
 import io.crashpoint.sandbox.concurrent.SimulatedThread;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
@@ -27,11 +26,8 @@ final class LoopRewriter extends ClassVisitor {
   private static final int CALL_COST = 2;
   private static final int MAX_ITERATION_COST = 32;
 
-  private final boolean chargesCopies;
-
-  LoopRewriter(ClassVisitor next, boolean chargesCopies) {
+  LoopRewriter(ClassVisitor next) {
     super(Opcodes.ASM9, next);
-    this.chargesCopies = chargesCopies;
   }
 
   @Override
@@ -46,9 +42,6 @@ final class LoopRewriter extends ClassVisitor {
       @Override
       public void visitEnd() {
         insertCounter(this);
-        if (chargesCopies) {
-          CopyCosts.insertCharges(this);
-        }
         accept(next);
       }
     };
