@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode`
+- Test: `WorkloadIT.reportsApplyThatDependsOnOrderOfSharedMap`
 
 ## Symptom
 
@@ -15,3 +15,4 @@ A static initializer draws its order once, and the salted order was the same by 
 ## Fix
 
 There, the salt reverses the order of the buckets. Keys in one bucket keep their order.
+A first test also passed without the fix, because its names happened to give two orders.

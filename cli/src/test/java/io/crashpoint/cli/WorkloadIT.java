@@ -66,7 +66,6 @@ class WorkloadIT {
   @ValueSource(
       strings = {
         "command.hashCode()",
-        "Side.FEES.toString().hashCode()",
         "new Key(Month.MAY).hash % 2",
         "NAMES.iterator().next().length()"
       })
@@ -89,6 +88,16 @@ class WorkloadIT {
                 "((Provider) java.security.Security.getProvider(\"Test\")).size()"))
         .contains("escape", "cannot be cast")
         .doesNotContain("violation[");
+  }
+
+  /** With these names, a salt that does not reverse the order would keep it. */
+  @Test
+  void reportsApplyThatDependsOnOrderOfSharedMap() throws Exception {
+    String members =
+        "enum Kind { USD, EUR; static final Map<Kind, Integer> FEES = new HashMap<>();"
+            + " static { for (Kind kind : values()) FEES.put(kind, 1); } }";
+    assertThat(checkWorkload(members, "Kind.FEES.toString().hashCode()"))
+        .contains("violation[wrong-workload-state]", "has digest");
   }
 
   @Test
@@ -128,8 +137,6 @@ class WorkloadIT {
             public class HashWorkload implements Workload, WorkloadState {
               record Key(Month month, int hash) { Key(Month month) { this(month, month.hashCode()); } }
               static final Map<Key, Integer> VALUES = new HashMap<>(Map.of(new Key(Month.MAY), 1));
-              enum Side { DEBIT, CREDIT; static final Map<Side, Integer> FEES = new HashMap<>();
-                static { FEES.put(DEBIT, 1); FEES.put(CREDIT, 2); } }
               static class Provider extends java.security.Provider { Provider() { super("Test", "1", ""); } }
               static { java.security.Security.addProvider(new Provider()); }
               static final Set<String> NAMES = Set.of("a", "bc");
