@@ -6,7 +6,6 @@ import io.crashpoint.cli.TestStore.Roles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -79,15 +78,26 @@ final class StoreRewindCheck {
       store.startMembers(formerPrimary);
       store.waitForLog(formerPrimary, "pg_rewind exit code=0");
       store.waitUntilReady();
-      Matcher firstConnection =
-          Pattern.compile("user=replicator application_name=(\\S*member" + formerPrimary + ")")
+      // Patroni may start the diverged server before the rewind. Each line begins with its time.
+      String startLine =
+          Files.readAllLines(directory.resolve("patroni-" + formerPrimary + ".log")).stream()
+              .dropWhile(line -> !line.contains("pg_rewind exit code=0"))
+              .filter(line -> line.contains("starting PostgreSQL"))
+              .findFirst()
+              .orElseThrow();
+      String firstName =
+          Pattern.compile(".*user=replicator application_name=(\\S*member" + formerPrimary + ")")
               .matcher(
                   Files.readString(
-                      directory.resolve("patroni-" + store.findRoles().primary() + ".log")));
-      assertThat(firstConnection.find()).isTrue();
+                      directory.resolve("patroni-" + store.findRoles().primary() + ".log")))
+              .results()
+              .filter(connection -> connection.group().compareTo(startLine) > 0)
+              .findFirst()
+              .orElseThrow()
+              .group(1);
       assertThat(store.queryPrimary("SHOW synchronous_standby_names").split(","))
           .contains("member" + formerPrimary)
-          .doesNotContain(firstConnection.group(1));
+          .doesNotContain(firstName);
     }
   }
 
