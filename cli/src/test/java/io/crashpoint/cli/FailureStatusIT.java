@@ -95,6 +95,17 @@ class FailureStatusIT {
     assertThat(result.assertStatus(3).errors()).contains("error: out of memory in a heap of");
   }
 
+  @ParameterizedTest
+  @CsvSource({"long.yaml", "including.yaml"})
+  void refusesMoreOperationsThanTheHeapHolds(String fileName) throws IOException {
+    Files.writeString(directory.resolve("long.yaml"), "{runs: 1, traffic: {operations: 10000000}}");
+    Files.writeString(directory.resolve("including.yaml"), "{runs: 1, include: [long.yaml]}");
+    Launcher launcher = new Launcher(directory, Map.of("JAVA_OPTS", "-Xmx256m"));
+
+    assertThat(launcher.runCommand("check", fileName).assertStatus(2).errors())
+        .contains("traffic.operations: 10000000 needs a heap of 14306 MiB", "has 256 MiB");
+  }
+
   @Test
   void everyLineOfJavaOptsReachesTheJvm() {
     String options = "-Xmx1g\r\n\n-Draft.mode=fast\n-XshowSettings:properties\n";

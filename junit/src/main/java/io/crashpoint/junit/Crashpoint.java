@@ -97,9 +97,9 @@ public final class Crashpoint implements AutoCloseable {
             LocalCampaign.chooseThreadCount(config),
             /* timeLimit= */ null,
             /* failFast= */ true);
-    CampaignInputs inputs =
-        InputReader.runTrials(
-            build, InputReader.readInputs(build, request), /* baselineDirectory= */ null);
+    CampaignInputs inputs = InputReader.readInputs(build, request);
+    LocalCampaign.checkHeap(inputs);
+    inputs = InputReader.runTrials(build, inputs, /* baselineDirectory= */ null);
     CampaignReport report =
         new LocalCampaign(build, inputs, request.threadCount(), progress -> {}, lines -> {})
             .runCampaign(null);

@@ -1,6 +1,7 @@
 package io.crashpoint.explorer.execution;
 
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Settings;
@@ -14,6 +15,8 @@ public record HeapEstimate(long runBytes) {
   /** See journal/bugs/heap-estimate-ignores-operations.md for the measurement. */
   private static final long BYTES_PER_OPERATION = 1_500;
 
+  private static final long MIN_BYTES_PER_OPERATION = 1_000;
+
   public static HeapEstimate estimateRun(CampaignConfig config) {
     long snapshotBytes =
         config.profiles().stream()
@@ -25,13 +28,26 @@ public record HeapEstimate(long runBytes) {
                 Math::max);
     // The disks pack the padding of larger snapshots.
     long storedBytes = Math.min(snapshotBytes, 2 * PaddingIndex.MIN_SNAPSHOT_BYTES);
-    long operationCount =
-        config.profiles().stream()
-            .flatMap(profile -> profile.getChoices(Setting.WRITES).stream())
-            .reduce(0L, Math::max);
     return new HeapEstimate(
-        Math.max(BASE_BYTES, BYTES_PER_OPERATION * operationCount)
+        Math.max(BASE_BYTES, BYTES_PER_OPERATION * getMaxOperationCount(config))
             + BYTES_PER_SNAPSHOT_BYTE * storedBytes);
+  }
+
+  /** Throws {@link ConfigException} unless one run's operations fit in {@code heapBytes}. */
+  public static void checkOperationCount(CampaignConfig config, long heapBytes) {
+    long operationCount = getMaxOperationCount(config);
+    long requiredBytes = BYTES_PER_OPERATION * operationCount;
+    if (MIN_BYTES_PER_OPERATION * operationCount > heapBytes) {
+      throw new ConfigException(
+          "traffic.operations: %1$s needs a heap of %2$s MiB, but this JVM has %3$s MiB; lower the setting, or give the JVM -Xmx%2$sm"
+              .formatted(operationCount, (requiredBytes >> 20) + 1, heapBytes >> 20));
+    }
+  }
+
+  private static long getMaxOperationCount(CampaignConfig config) {
+    return config.profiles().stream()
+        .flatMap(profile -> profile.getChoices(Setting.WRITES).stream())
+        .reduce(0L, Math::max);
   }
 
   /** Returns how many runs fit in {@code heapBytes}, from 1 to {@code maxThreadCount}. */

@@ -1,7 +1,9 @@
 package io.crashpoint.explorer.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -15,5 +17,17 @@ class OperationHeapTest {
             ConfigReader.parse("test.yaml", "traffic: {operations: " + operationCount + "}"));
 
     assertThat(estimate.limitThreadCount(32, 8L << 30)).isEqualTo(expectedThreadCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'{traffic: {operations: 10000000}}', 14306",
+    "'{traffic: {operations: 1000000}}', 1000"
+  })
+  void acceptsASufficientHeap(String configText, long heapMebibytes) {
+    CampaignConfig config = ConfigReader.parse("test.yaml", configText);
+
+    assertThatCode(() -> HeapEstimate.checkOperationCount(config, heapMebibytes << 20))
+        .doesNotThrowAnyException();
   }
 }
