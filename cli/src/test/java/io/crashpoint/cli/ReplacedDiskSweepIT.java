@@ -1,0 +1,38 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReplacedDiskSweepIT {
+  @TempDir Path directory;
+
+  /** The delays replace the disk before the first recovery, and before the second. */
+  @ParameterizedTest
+  @ValueSource(strings = {"15ms", "38ms"})
+  void judgesSecondCrashesByTheirOwnDisks(String delay) throws IOException {
+    Files.writeString(
+        directory.resolve("sweep.yaml"),
+        """
+        sweep: {nodes: B, phase: leader, recovery: true}
+        disk: {model: torn}
+        steps: [{elect: A}, {write: 3}, {wait: 1s}, {transfer: B}, {wait: %s}, {lose_disk: B}]
+        """
+            .formatted(delay));
+    Path mutant = Launcher.buildMutant("unseen/torn-tail-repair-not-atomic");
+    Launcher launcher = new Launcher(directory);
+
+    launcher.runCommand("check", "sweep.yaml").assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand("check", "sweep.yaml", "--library", mutant)
+                .assertStatus(3)
+                .output())
+        .contains("node B alone does not recover correctly");
+  }
+}
