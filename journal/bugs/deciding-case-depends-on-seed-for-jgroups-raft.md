@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a run with 100 seeds](../sweep-timings.md)
-- Test: `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft`
+- Test: `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaftWithEveryTiming`
 
 ## Symptom
 
@@ -15,9 +15,22 @@ library appoints the first member of its view. Such a run is inconclusive.
 
 ## Fix
 
-None; the test is expected to fail. A sweep also tries up to seven other timings, so no profile stays unswept. The inconclusive run keeps its
+Partial; the test is expected to fail. A sweep also tries up to seven other timings, so no profile stays unswept. The inconclusive run keeps its
 verdict, because it did not do what its script says. Fixing the order of the members in the adapter would remove schedules.
 
 A clean restart of the other nodes after the last attempt of `elect` was tried and undone. It decided all five inconclusive runs of 60.
 But `{scenario_seed: 6, steps: [{write: 3}, {elect: B}, {write: 3}]}` lost its `no-progress` violation. Three preconditions of the restart
 did not restore it: equal applied indexes, no term above the leader's, and a write that every member applies. The reason was not found.
+
+For a library that elects through a coordinator, a scripted `elect` now continues after its last attempt. It gives the named nodes a longer log,
+with a write whose other append requests are lost, and steers again. `electsNamedNodeOfJGroupsRaft` tests that.
+
+This too hid the violation of the seed 6, because the failed attempts cause that stall and any election ends it. So the step first waits 20
+election timeouts, and continues only if every voter applies a new write. `electionOfNamedNodeHidesNoStall` tests that.
+
+| Script, without crashes | Runs | Inconclusive before | After | Violations before | After |
+|---|---|---|---|---|---|
+| `write`, `elect: B`, `write` | 200 | 15 | 0 | 4 | 4 |
+| The deciding case | 100 | 9 | 2 | 1 | 1 |
+
+The two remaining runs were not diagnosed.

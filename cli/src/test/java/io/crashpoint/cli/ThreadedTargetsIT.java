@@ -96,10 +96,68 @@ class ThreadedTargetsIT {
       messages.add(Simulation.runScenario(target, scenario, RunListener.NONE).message());
     }
 
+    assertThat(messages).containsOnly("");
+  }
+
+  @Test
+  void electsNamedNodeOfJGroupsRaftWithEveryTiming() {
+    Scenario scenario =
+        createJGroupsScenario(
+            """
+            scenario_seed: 33791698514342
+            cluster: {voters: 3, spares: 1, upgrade_from: 0}
+            traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percent: 0, keys: 4, hot_key_percent: 0, value_bytes: 8, boundary_percent: 0, degenerate_percent: 0}
+            snapshot: {bytes: 12KB, chunk_bytes: 4KiB, interval: 0}
+            disk: {model: portable, latency: 1ms, stall_percent: 0, stall: 100ms, foreign_files: false, short_reads: false}
+            network: {delay: 1ms, bandwidth: 0, loss_percent: 0, duplicate_percent: 0, reorder_percent: 0, encoded: false, replay_percent: 0}
+            clock: {skew_percent: 0, offset: 10m, election_timeout: 200ms, heartbeat_interval: 50ms, origin_millis: 1000000000}
+            threads: {preemption: none, kept_switches: all}
+            library:
+              add_after_join: true
+              election_protocol: ELECTION
+              max_log_cache_size: 1024
+              processing_queue_max_size: 9182
+              redirect: false
+              send_commits_immediately: false
+              snapshot_delay_percent: 0
+            steps:
+              - elect: A
+              - write: 4
+              - snapshot: B
+              - write: 4
+              - isolate: B
+              - wait: 1s
+              - write: 20
+              - change_voters: {to: [A, B, D], until: first-committed}
+              - isolate: A
+              - snapshot: A
+              - heal: A
+              - change_voters: [A, B, D]
+              - heal: B
+              - catch_up: B
+              - write: 2
+              - settle
+            """);
+    String message =
+        Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE)
+            .message();
+
     ExpectedFailure.expectFailure(
         "deciding-case-depends-on-seed-for-jgroups-raft",
         "(elect: A) did not complete",
-        () -> assertThat(messages).containsOnly(""));
+        () -> assertThat(message).isEmpty());
+  }
+
+  @Test
+  void electionOfNamedNodeHidesNoStall() {
+    Scenario scenario =
+        createJGroupsScenario("{scenario_seed: 6, steps: [{write: 3}, {elect: B}, {write: 3}]}");
+
+    assertThat(
+            Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE)
+                .violation()
+                .message())
+        .contains("did not apply a saved write");
   }
 
   @Test
