@@ -7,6 +7,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`, `failsToChargeCopiesBecauseOfOpenBug` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaft` |
+| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`; for the fixed part, `chargesCopiesBySize` |
+| [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaftWithEveryTiming` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
 | [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
@@ -21,6 +23,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | open | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
+| [An only voter that refuses every large command passes](only-voter-refuses-large-command-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the first row only |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
@@ -169,9 +172,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
 | [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
 | [`HEAD` requests skipped the health check and the token](head-request-skips-health-and-token.md) | fixed | `CoordinatorTest.answersHeadRequestsLikeGet` |
-| [The thread count ignored the heap that long runs need](heap-estimate-ignores-operations.md) | fixed | `OperationHeapTest` |
+| [The thread count ignored the heap that long runs need](heap-estimate-ignores-operations.md) | fixed | `OperationHeapTest`, `FailureStatusIT.refusesMoreOperationsThanTheHeapHolds` |
 | [Without threads, the library saw the checker's heap size](heap-size-leaks-without-threads.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants` |
 | [A wait for a worker's heap used up the time limit](heap-wait-consumes-time-limit.md) | fixed | `WorkerFailureTest.countsNoTimeOfOutageOrSilentWorkerOrWaitingTask` |
+| [A script whose heartbeats exceeded its bandwidth blamed the bundled library](heartbeats-above-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
 | [`--help` exited with 0 after a write error](help-ignores-write-errors.md) | fixed | `FailureStatusIT.aTextThatCannotBeWrittenIsAnError` |
 | [The host's locale and zone reached the library](host-locale-and-zone-leak.md) | fixed | `HostIndependenceTest.jdkUsesFixedLocaleAndZoneWhileTargetIsLoaded` |
 | [The page's replay command omitted an edited library](html-replay-omits-edited-library.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
@@ -237,6 +241,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
 | [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
+| [A correct library with a quota on its log got `no-progress`](log-quota-refusal-is-no-progress.md) | fixed | `MissedBugsIT.acceptsLeaderThatRefusesLargeCommandsUntilASnapshot` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | fixed | `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun` |
@@ -409,6 +414,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
 | [The deciding case had a resent request only with some seeds](sweep-misses-other-restart-timings.md) | fixed | `DecidingCaseIT.crashInAResentRequestIsSwept` |
 | [A sweep omitted second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | fixed | `SweepCompletenessTest.secondCrashReachesAWriteThatOnlyARestartedNodeMakesLater`, `DecidingCaseIT.mutantIsCaughtWithTheRightAnswers` |
+| [A sweep passed a second crash whose disk a step replaced](sweep-passes-second-crash-before-replaced-disk.md) | fixed | `ReplacedDiskSweepIT` |
 | [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
 | [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
 | [A sweep passed although it checked no recovery](sweep-without-any-recovery-passes.md) | fixed | `SweepTotalsTest.sweepWithOnlyRefusedStartsIsNoPass`, `phaseWithOnlyRefusedStartsIsNoPass` |

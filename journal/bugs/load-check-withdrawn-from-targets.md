@@ -23,7 +23,11 @@ With `traffic.load_percent: 100`, 442 random runs on MicroRaft ended without an 
 exhausted a heap of 3 GB, after it had reported 24 runs. A heap histogram had 2.3 GB of byte arrays, and 128,000 records of journals being replayed.
 
 `DeclaredStore.openJournal` held each journal twice. Removing the second copy was not enough: the same campaign exhausted the heap again.
-The leader takes a snapshot in each of at least 300 election timeouts, and its journal keeps them all. The next step is to compact that
-journal, without adding crash points that the real store lacks.
+The leader takes a snapshot in each of at least 300 election timeouts, and its journal keeps them all.
+
+Compaction was tried and undone. From 32 MiB, and at each doubling, the adapter rewrote the journal without deleted chunks and renamed it
+into place. It kept chunks that a restore had seen, that contradicted the log, or whose deletion a crash could roll back.
+The same campaign exhausted 3 GB again, after 208 runs or more. A histogram had 2.5 GB of byte arrays, 20,510 disk extents and 11,755 unsynced
+writes. Captured crash points may retain the replaced journals; no heap dump has confirmed that. Ratis was not tried again.
 
 Ratis [does not promise](../ratis-grpc.md) progress under load.

@@ -44,6 +44,10 @@ class MissedBugsIT {
             "reported-5/voter-removal-drops-learners",
             "steps: [{elect: A}, {change_learners: D}, {change_voters: [A, B]}, {write: 3}]"),
         new Case(
+            "only-voter-refuses-large-command-passes",
+            "reported-5/pending-byte-count-leaks",
+            "cluster: {voters: 1}, steps: [{write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]"),
+        new Case(
             "snapshots-leaked-by-installs-pass",
             "reported-5/install-never-deletes-older-snapshots",
             """
@@ -96,6 +100,18 @@ class MissedBugsIT {
     String script = "steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]";
 
     assertThat(runScript(script, Launcher.buildMutant("legal/large-commands-refused")).verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void acceptsLeaderThatRefusesLargeCommandsUntilASnapshot() {
+    String script =
+        """
+        steps: [{elect: A}, {write_sized: {bytes: 3MiB}}, {write: 30}, {catch_up: all}, {snapshot: [B, C]},
+          {write_sized: {bytes: 3MiB, optional: true}}]
+        """;
+
+    assertThat(runScript(script, Launcher.buildMutant("legal/retained-log-quota")).verdict())
         .isEqualTo(Verdict.PASS);
   }
 

@@ -16,6 +16,7 @@ class SlowTransmissionTest {
         INSTALL + "]",
         INSTALL + ", settle_under_load]",
         "{network: {bandwidth: 100KB}, traffic: {value_bytes: 100KB}, steps: [{write: 3}]}",
+        "{network: {bandwidth: 400}, steps: [{wait: 300s}]}",
         "{network: {bandwidth: 100}, steps: [{write: 1}]}"
       })
   void stallBehindAMessageThatOutlastsAnElectionTimeoutIsInconclusive(String config) {

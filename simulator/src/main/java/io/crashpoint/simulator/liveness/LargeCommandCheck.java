@@ -6,6 +6,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
 
@@ -59,6 +60,8 @@ final class LargeCommandCheck {
   private boolean isAlwaysRefused(ClusterNode leader, int commandBytes, long timeoutMicros) {
     long term = leader.getLeaderTerm();
     long leaderSet = NodeSet.createSingleton(leader.getId());
+    // A quota on the retained log is free again only after a snapshot.
+    leader.submitCall(TargetNode::requestSnapshot);
     long lastIndex = liveness.bounds.getLastIndex(leaderSet);
     BooleanSupplier ended =
         () ->

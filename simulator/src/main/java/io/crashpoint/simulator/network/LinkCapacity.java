@@ -3,6 +3,7 @@ package io.crashpoint.simulator.network;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Message;
 
 /**
  * The time that links need to transmit messages. Each direction of each link transmits one message
@@ -45,13 +46,16 @@ final class LinkCapacity {
         };
     long transmissionMicros = (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
     busyUntilMicros[link] = Math.max(busyUntilMicros[link], departureMicros) + transmissionMicros;
-    if (transmissionMicros > maxTransmissionMicros) {
+    // Heartbeats that each take a heartbeat interval leave no capacity for other messages.
+    if (transmissionMicros > maxTransmissionMicros
+        || (packet.message().kind() != Message.Kind.SNAPSHOT_CHUNK
+            && transmissionMicros >= context.getMicros(Setting.HEARTBEAT_INTERVAL))) {
       slowTransmissionEndMicros = Math.max(slowTransmissionEndMicros, busyUntilMicros[link]);
     }
     return busyUntilMicros[link];
   }
 
-  /** Returns when the last transmission above {@link #maxTransmissionMicros} ends, or 0. */
+  /** Returns when the last transmission that is too slow for a stable leader ends, or 0. */
   long getSlowTransmissionEndMicros() {
     return slowTransmissionEndMicros;
   }
