@@ -139,6 +139,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
 | [A failed start replaced a baseline in `previous/`](failed-start-replaces-baseline-in-previous.md) | fixed | `OutputReuseIT.aFailureMovesNothingThatTheCommandWouldKeep` |
+| [A failed start replaced saved findings in `previous/`](failed-start-replaces-saved-findings-in-previous.md) | fixed | `OutputReuseIT.refusesAnInputThatAFailedCommandHasReplaced` |
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
@@ -339,6 +340,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
 | [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
 | [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
+| [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
 | [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | `StoreRewindCheck` |
 | [A trace that began inside an incarnation was checked against no voters](rotated-trace-skips-quorum-rules.md) | fixed | `TraceStartTest.checksQuorumsByTheVotersOfASavedSnapshot` |

@@ -27,7 +27,7 @@ public record CampaignRequest(
     @Nullable Duration timeLimit,
     boolean failFast) {
   /** Returns the directory against which the paths in {@code config} are resolved. */
-  Path getConfigDirectory() {
+  public Path getConfigDirectory() {
     Path file = commands.configFile();
     return file == null ? Path.of("") : file.resolveSibling("");
   }

@@ -95,6 +95,11 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
+  /** Refuses a directory among {@code inputPaths} whose content each archiving replaces. */
+  public void rejectArchivedInputs(Collection<Path> inputPaths) throws IOException {
+    ReportArchive.rejectArchivedInputs(path, inputPaths);
+  }
+
   /** Keeps other campaigns out after {@link #close}, for as long as {@code process} runs. */
   public void reserveFor(ProcessHandle process) throws IOException {
     Objects.requireNonNull(lock).reserveFor(process);

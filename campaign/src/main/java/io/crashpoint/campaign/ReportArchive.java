@@ -98,6 +98,17 @@ final class ReportArchive {
     transferReport(directory, names, names.stream().filter(REPORT_NAMES::contains).toList());
   }
 
+  /**
+   * Refuses previous/ and its findings/ among {@code inputPaths}, even if no report would replace
+   * them now: a failed command may already have done so.
+   */
+  static void rejectArchivedInputs(Path directory, Collection<Path> inputPaths) throws IOException {
+    Set<Path> realInputs = findRealPaths(inputPaths);
+    Path previous = directory.resolve(PREVIOUS);
+    rejectReplacedInput(previous, realInputs);
+    rejectReplacedInput(OutputDirectory.locateFindings(previous), realInputs);
+  }
+
   /** Copies the files {@code names} to previous/, and then removes {@code movedNames}. */
   private static void transferReport(Path directory, List<String> names, List<String> movedNames)
       throws IOException {

@@ -72,6 +72,20 @@ class OutputReuseIT {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"--baseline=out/previous", "saved.yaml"})
+  void refusesAnInputThatAFailedCommandHasReplaced(String argument) throws IOException {
+    writeReport();
+    Files.writeString(directory.resolve("saved.yaml"), "saved_findings: out/previous/findings\n");
+    Launcher launcher = new Launcher(directory);
+    launcher.runCommand("check", "--unknown", "--output", "out").assertStatus(2);
+
+    Launcher.Result result =
+        launcher.runCommand("check", argument, "--runs", 1, "--output", "out").assertStatus(2);
+
+    assertThat(result.errors()).contains("would replace its own input", "out/previous");
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "-Xmx1k, --baseline out/previous --output out, 3",
     "-Xmx1k, --output out --baseline=out/previous, 3",
