@@ -1,4 +1,5 @@
 """Runs Patroni without the decisions that it would base on etcd alone. election.sh makes them from the members' logs."""
+import os
 import subprocess
 import sys
 from pathlib import Path
@@ -69,6 +70,19 @@ def rewind_only_replicated_log(execute: Method, *arguments: Any) -> Any:
     return run_check("check-rewind") and execute(*arguments)
 
 
+def rewind_with_marker(pg_rewind: Method, *arguments: Any) -> bool:
+    """pg_rewind truncates files before it fetches them. The marker lets check-data-directory detect an interruption."""
+    check_command = ["bash", str(CONFIG_DIRECTORY / "check-data-directory"), str(DATA_DIRECTORY)]
+    subprocess.check_call([*check_command, "--before-rewind"])
+    if pg_rewind(*arguments):
+        DATA_DIRECTORY.with_suffix(".rewinding").unlink()
+        return True
+    if subprocess.call(check_command) != 0:
+        # run-patroni replaces a damaged directory at its next start. sys.exit would end only this thread.
+        os._exit(1)
+    return False
+
+
 def is_rewind_incomplete() -> bool:
     """check-data-directory writes crashpoint.rewound before the server removes backup_label."""
     try:
@@ -96,6 +110,7 @@ if __name__ == "__main__":
     wrap_method(Ha, "bootstrap", bootstrap_only_empty_store)
     wrap_method(Postgresql, "promote", promote_with_marker)
     wrap_method(Rewind, "execute", rewind_only_replicated_log)
+    wrap_method(Rewind, "pg_rewind", rewind_with_marker)
     wrap_method(ConfigHandler, "primary_conninfo_params", rename_rewound_standby)
     PROMOTION_MARKER.unlink(missing_ok=True)
     main()

@@ -203,6 +203,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
 | [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | `StoreRestoreCheck.repeatsInterruptedFirstStart` |
+| [A power loss during a rewind stopped the store](interrupted-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopDuringRewind`, `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` |
 | [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | `StoreFailoverCheck.keepsFormerPrimaryLogUntilThirdMemberHasIt` |
 | [An interrupted voter change leaves a learner](interrupted-voter-change-leaves-learner.md) | fixed | `InterruptedVoterChangeIT`, `LearnerRemoverTest` |
 | [Only the first line of `JAVA_OPTS` reached the JVM](java-opts-after-first-line-dropped.md) | fixed | `FailureStatusIT.everyLineOfJavaOptsReachesTheJvm` |
@@ -340,6 +341,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
 | [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
 | [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
+| [A rewind still made a suspect store copy trusted](rewind-still-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
 | [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
 | [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | `StoreRewindCheck` |

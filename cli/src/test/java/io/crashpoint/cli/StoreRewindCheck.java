@@ -23,6 +23,10 @@ final class StoreRewindCheck {
   void keepsRewoundDirectoryWhilePrimaryHasItsLog() throws Exception {
     try (TestStore store = new TestStore(directory, 3)) {
       int formerPrimary = replacePrimary(store).primary();
+      // An earlier pg_rewind was interrupted before its first write.
+      store.runShell(
+          "%s store-%d/postgres --before-rewind"
+              .formatted(TestStore.locateScript("check-data-directory"), formerPrimary));
       store.startMembers(formerPrimary);
       store.waitForLog(formerPrimary, "pg_rewind exit code=0");
       store.waitUntilReady();
@@ -65,6 +69,27 @@ final class StoreRewindCheck {
       store.startMembers(0, 1, 2);
       store.waitUntilReady();
       store.commitAndAudit();
+    }
+  }
+
+  @Test
+  void electsPrimaryIfAllMembersStopDuringRewind() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = replacePrimary(store);
+      // pg_rewind truncates its target files in name order, and blocks when it opens the FIFO.
+      store.runShell(
+          "touch store-{%d,%d}/postgres/pg_xact_barrier; mkfifo -m 666 store-%d/postgres/pg_xact_barrier"
+              .formatted(roles.synchronous(), roles.asynchronous(), roles.primary()));
+      Path memberDirectory = directory.resolve("store-" + roles.primary());
+      store.startMembers(roles.primary());
+      TestFleet.waitUntil(
+          "pg_rewind has truncated pg_xact/0000",
+          () -> memberDirectory.resolve("postgres/pg_xact/0000").toFile().length() == 0);
+      store.killMembers(0, 1, 2);
+      Files.delete(memberDirectory.resolve("postgres/pg_xact_barrier"));
+      store.startMembers(0, 1, 2);
+      store.commitAndAudit();
+      assertThat(memberDirectory.resolve("postgres.damaged/pg_xact/0000")).isEmptyFile();
     }
   }
 
@@ -120,6 +145,7 @@ final class StoreRewindCheck {
       TestFleet.sendSignal("STOP", paused);
       Path memberDirectory = directory.resolve("store-" + formerPrimary);
       Path marker = Files.createFile(memberDirectory.resolve("postgres/crashpoint.suspect"));
+      Files.setOwner(marker, Files.getOwner(memberDirectory));
       store.startMembers(formerPrimary);
       store.waitForLog(formerPrimary, "pg_rewind exit code=0");
       store.commitAndAudit();
