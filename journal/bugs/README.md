@@ -4,19 +4,25 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
+| [A handled stack overflow in a thread with a stack of 2 MiB is an escape](caught-stack-overflow-is-escape.md) | open | `known-bugs/caught-stack-overflow-is-escape/repro` |
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
+| [A comparator over an enum's registry reads an empty copy](comparator-reads-empty-enum-registry.md) | open | `known-bugs/comparator-reads-empty-enum-registry/repro` |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`, `failsToChargeCopiesBecauseOfOpenBug` |
+| [Two threads that close one channel block the run](concurrent-channel-close-blocks-run.md) | open | `known-bugs/concurrent-channel-close-blocks-run/repro` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaftWithEveryTiming` |
+| [A workload that uses `DriverManager` does not replay](driver-manager-breaks-replay.md) | open | `known-bugs/driver-manager-breaks-replay/repro` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
 | [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | open | `AbandonedBranchTest.laterRestoreOutranksEarlierRestoreAfterFastClock` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
+| [Rewriting makes a large method exceed 64 KiB](guards-make-method-too-large.md) | open | `known-bugs/guards-make-method-too-large/repro` |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | open | `known-bugs/late-newest-backup-is-discarded/repro` |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | open | `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
 | [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`; for the fixed part, `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
+| [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | open | `known-bugs/map-busy-wait-takes-minutes/repro` |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | open | `SignatureIT.twoBugsHaveTwoSignatures` |
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | open | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
@@ -28,16 +34,20 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
+| [A workload that registers an MBean or a URL handler factory does not load](second-loader-repeats-jvm-registration.md) | open | `known-bugs/second-loader-repeats-jvm-registration/repro` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
+| [A slow `openState` is reported as a wrong state](slow-reference-open-is-divergence.md) | open | `known-bugs/slow-reference-open-is-divergence/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
+| [A sweep misses a bug that needs another timing of the restart](sweep-depends-on-restart-timing.md) | open | `known-bugs/sweep-depends-on-restart-timing/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
 | [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
+| [A wrapped `OutOfMemoryError` passes in one process](wrapped-out-of-memory-passes.md) | open | `known-bugs/wrapped-out-of-memory-passes/repro` |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [The loss of an entry that was acknowledged after a gap passed](acknowledgement-after-gap-is-not-owed.md) | fixed | `HiddenQuorumTest.passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap` |
