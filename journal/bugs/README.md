@@ -47,7 +47,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
-| [A wrapped `OutOfMemoryError` passes in one process](wrapped-out-of-memory-passes.md) | open | `known-bugs/wrapped-out-of-memory-passes/repro` |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [The loss of an entry that was acknowledged after a gap passed](acknowledgement-after-gap-is-not-owed.md) | fixed | `HiddenQuorumTest.passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap` |
@@ -476,6 +475,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |
 | [A workload whose replicas diverge by hash order passes](workload-hash-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnHashOrder` |
 | [A workload's state was reported as a leak](workload-state-reported-as-leak.md) | fixed | `ClusterRunTest.growthOfAWorkloadIsNoLeak` |
+| [A wrapped `OutOfMemoryError` passes in one process](wrapped-out-of-memory-passes.md) | fixed | `SimulationTest.caughtWrapperOfOutOfMemoryErrorEndsRun` |
 | [`FileWriter` and `Files.copy` made other writes on JDK 25](write-calls-differ-between-jdks.md) | fixed | `WriteCallsTest.makesExpectedWrites`, on both JDKs |
 | [The simulated `OutputStreamWriter` repeated a failed write](writer-repeats-failed-write.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `WriteCallsTest.makesExpectedWrites` |
 | [A snapshot with the data of another index, or a wrong term, passed](wrong-snapshots-accepted.md) | fixed | `SnapshotContentTest` |

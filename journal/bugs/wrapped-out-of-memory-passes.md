@@ -1,8 +1,8 @@
 # A wrapped `OutOfMemoryError` passes in one process
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/wrapped-out-of-memory-passes/repro`
+- Test: `SimulationTest.caughtWrapperOfOutOfMemoryErrorEndsRun`
 
 ## Symptom
 
@@ -14,4 +14,4 @@ A library exhausts the heap in a reflective call and catches the `InvocationTarg
 
 ## Fix
 
-None was tried yet.
+The first two now test the root cause, as the classifier of failures does. The third runs only after the second.

@@ -137,6 +137,16 @@ class SimulationTest {
   }
 
   @Test
+  void caughtWrapperOfOutOfMemoryErrorEndsRun() {
+    OutOfMemoryError error = new OutOfMemoryError("heap");
+    Exception wrapper = new ReflectiveOperationException(error);
+
+    assertThatThrownBy(
+            () -> runScript(SCRIPT, environment -> UnsupportedCalls.checkCaught(wrapper)))
+        .isSameAs(error);
+  }
+
+  @Test
   void wrappedLackOfMemoryIsNotAFailureOfTheLibrary() {
     RuntimeException wrapper = new IllegalStateException("stopped", new OutOfMemoryError("heap"));
 

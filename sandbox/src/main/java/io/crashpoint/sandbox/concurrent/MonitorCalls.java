@@ -131,7 +131,7 @@ public final class MonitorCalls {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     UnsupportedCalls.checkCaught(exception);
     SimulatedThread.checkStackOverflow(exception);
-    if (scheduler != null && exception instanceof OutOfMemoryError) {
+    if (scheduler != null && UnsupportedCalls.isOutOfMemory(exception)) {
       scheduler.getHost().reportUncaughtException("", exception);
     }
     if (scheduler != null) {
