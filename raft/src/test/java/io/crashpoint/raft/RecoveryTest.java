@@ -79,6 +79,23 @@ class RecoveryTest {
   }
 
   @Test
+  void stopsOnDamageToUnacknowledgedBatchThatRecoveryKept() throws IOException {
+    Path indexFile = dataDirectory.resolve("acknowledged-index");
+    cluster.startNode(0);
+    cluster.writeText("o");
+    byte[] indexBeforeBatch = Files.readAllBytes(indexFile);
+    cluster.writeText("p");
+    cluster.stopNode(0);
+    Files.write(indexFile, indexBeforeBatch);
+    assertThat(cluster.startNode(0).recoveredState.entries()).hasSize(TEXT.length() + 4);
+    cluster.stopNode(0);
+    Path segment = getLastFile("log");
+    TestFiles.flipBit(segment, (int) Files.size(segment) - 1);
+
+    assertThat(cluster.startNode(0).failure).hasMessageContaining("before the acknowledged index");
+  }
+
+  @Test
   void stopsOnDamageAtEndOfEarlierSegment() throws IOException {
     Path segment = listFiles("log").get(0);
     TestFiles.flipBit(segment, (int) Files.size(segment) - 1);
