@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `FailureStatusIT.aTextThatCannotBeWrittenIsAnError`
+- Test: `FailureStatusIT.aTextThatCannotBeWrittenIsAnError`, `FleetIT.failsToListRunsAfterWriteError`
 
 ## Symptom
 
@@ -14,4 +14,4 @@ On a full disk, `--help`, `--version` and `generate-completion` wrote nothing an
 
 ## Fix
 
-Each command whose result is its text checks that stream, and exits with 3. That includes `fleet runs`, for which there is no test.
+Each command whose result is its text checks that stream, and exits with 3. That includes `fleet runs`.

@@ -265,6 +265,22 @@ final class FleetIT {
   }
 
   @Test
+  void failsToListRunsAfterWriteError() throws Exception {
+    fleet.startFleet("sqlite", 1, 1);
+    Path config = fleet.getLauncher().writeFile("one.yaml", TestFleet.SHORT_TASKS + "runs: 1");
+    Process check = fleet.startCommand("check", "check", config, "--coordinator", fleet.getUrls());
+    TestFleet.waitUntil("the campaign ends", () -> !check.isAlive());
+    assertThat(check.exitValue()).isZero();
+
+    String script =
+        "\"$0\" fleet runs %s 0 --coordinator %s >/dev/full"
+            .formatted(fleet.readCampaignId("check"), fleet.getUrls());
+    String program = Launcher.ROOT.resolve("cli/src/main/bin/crashpoint").toString();
+    Launcher.Result result = fleet.getLauncher().runProcess(List.of("bash", "-c", script, program));
+    assertThat(result.assertStatus(3).errors()).contains("cannot write to standard output");
+  }
+
+  @Test
   void neverPrintsDatabasePassword() {
     for (String option : List.of("--database", "--databse")) {
       Launcher.Result result =
