@@ -1,4 +1,5 @@
 """Runs Patroni without the decisions that it would base on etcd alone. election.sh makes them from the members' logs."""
+import logging
 import os
 import subprocess
 import sys
@@ -9,6 +10,7 @@ from patroni.__main__ import main
 from patroni.dcs.etcd import Etcd, EtcdClient
 from patroni.dcs.etcd3 import Etcd3, Etcd3Client
 from patroni.ha import Ha
+from patroni.log import PatroniLogger
 from patroni.postgresql import Postgresql
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.rewind import Rewind
@@ -99,6 +101,15 @@ def rename_rewound_standby(get_parameters: Method, *arguments: Any) -> Any:
     return parameters
 
 
+def stop_logger(shutdown: Method, logger: PatroniLogger) -> None:
+    """SIGTERM raises SystemExit anywhere. In Condition.notify, that leaves a stale waiter, which takes the next notification.
+
+    Without this record, the lost notification would be the one that ends the thread that shutdown joins.
+    """
+    logging.info("Patroni is exiting")
+    shutdown(logger)
+
+
 if __name__ == "__main__":
     # Only monitor-member creates the leader key, so a primary whose key has expired becomes a standby.
     wrap_method(Etcd, "_do_attempt_to_acquire_leader", return_false)
@@ -112,5 +123,6 @@ if __name__ == "__main__":
     wrap_method(Rewind, "execute", rewind_only_replicated_log)
     wrap_method(Rewind, "pg_rewind", rewind_with_marker)
     wrap_method(ConfigHandler, "primary_conninfo_params", rename_rewound_standby)
+    wrap_method(PatroniLogger, "shutdown", stop_logger)
     PROMOTION_MARKER.unlink(missing_ok=True)
     main()

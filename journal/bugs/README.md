@@ -31,7 +31,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the first row only |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
-| [A store member once did not restart to clone](restart-to-clone-hangs.md) | open | none that is expected to fail; `StoreRestoreCheck.clonesMemberWithUnusableDirectory` showed it once |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
@@ -185,7 +184,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without threads, the library saw the checker's heap size](heap-size-leaks-without-threads.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants` |
 | [A wait for a worker's heap used up the time limit](heap-wait-consumes-time-limit.md) | fixed | `WorkerFailureTest.countsNoTimeOfOutageOrSilentWorkerOrWaitingTask` |
 | [A script whose heartbeats exceeded its bandwidth blamed the bundled library](heartbeats-above-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
-| [`--help` exited with 0 after a write error](help-ignores-write-errors.md) | fixed | `FailureStatusIT.aTextThatCannotBeWrittenIsAnError` |
+| [`--help` exited with 0 after a write error](help-ignores-write-errors.md) | fixed | `FailureStatusIT.aTextThatCannotBeWrittenIsAnError`, `FleetIT.failsToListRunsAfterWriteError` |
 | [The host's locale and zone reached the library](host-locale-and-zone-leak.md) | fixed | `HostIndependenceTest.jdkUsesFixedLocaleAndZoneWhileTargetIsLoaded` |
 | [The page's replay command omitted an edited library](html-replay-omits-edited-library.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
 | [A slow or hung follower exhausted the leader's heap](hung-follower-disk-exhausts-leader-heap.md) | fixed | `BacklogTest` |
@@ -341,6 +340,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
 | [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopRightAfterRewind`, `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
+| [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | `StoreShutdownCheck.stopsPatroniLoggerAfterSigtermDuringLogCall`, `StoreShutdownCheck.clonesMemberWhosePatroniDoesNotExit` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy`, `trustsCopyOfStoppedServerWithNewTimes` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
