@@ -1,8 +1,8 @@
 # An only voter that refuses every large command passes
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `MissedBugsIT.reportsTriggeredMutant`
+- Test: `MissedBugsIT.judgesOnlyVoterThatRefusesLargeCommand`
 
 ## Symptom
 
@@ -14,5 +14,5 @@ With `cluster.voters: 1`, a script with an optional write of 3 MiB passes `pendi
 
 ## Fix
 
-None; the test is expected to fail. Without a successor, this mutant answers like `legal/large-commands-refused`, which must pass.
-A restarted incarnation could serve as the successor. That was not tried.
+The check kills the process of an only voter that has refused the size for the whole bound. Its next incarnation is the successor.
+`legal/large-commands-refused` refuses again, and passes. So would a faulty library whose refusal survives a restart.

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,10 +44,6 @@ class MissedBugsIT {
             "dropped-learner-passes",
             "reported-5/voter-removal-drops-learners",
             "steps: [{elect: A}, {change_learners: D}, {change_voters: [A, B]}, {write: 3}]"),
-        new Case(
-            "only-voter-refuses-large-command-passes",
-            "reported-5/pending-byte-count-leaks",
-            "cluster: {voters: 1}, steps: [{write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]"),
         new Case(
             "snapshots-leaked-by-installs-pass",
             "reported-5/install-never-deletes-older-snapshots",
@@ -93,6 +90,22 @@ class MissedBugsIT {
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
     assertThat(outcome.violation().message()).contains("that its successor accepted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "reported-5/pending-byte-count-leaks, VIOLATION",
+    "legal/large-commands-refused, PASS",
+    "legal/retained-log-quota, PASS"
+  })
+  void judgesOnlyVoterThatRefusesLargeCommand(String patch, Verdict expectedVerdict) {
+    String script =
+        """
+        cluster: {voters: 1},
+        steps: [{write: 5}, {write_sized: {bytes: 3MiB, optional: true}}, {write_sized: {bytes: 3MiB, optional: true}}]
+        """;
+
+    assertThat(runScript(script, Launcher.buildMutant(patch)).verdict()).isEqualTo(expectedVerdict);
   }
 
   @Test

@@ -81,9 +81,14 @@ final class LargeCommandCheck {
     long term = leader.getLeaderTerm();
     long leaderSet = NodeSet.createSingleton(leader.getId());
     long timeoutMicros = context.getElectionTimeouts(HANDOVER_ELECTION_TIMEOUTS);
-    cluster.getNetwork().isolateNodes(leaderSet);
-    liveness.waitUntil(() -> cluster.getLeader() != leader, () -> {}, timeoutMicros);
-    cluster.getNetwork().healNodes(leaderSet);
+    if (cluster.areVotersSaved(leaderSet)) {
+      // The successor of an only voter is its next incarnation.
+      leader.getExits().killProcess();
+    } else {
+      cluster.getNetwork().isolateNodes(leaderSet);
+      liveness.waitUntil(() -> cluster.getLeader() != leader, () -> {}, timeoutMicros);
+      cluster.getNetwork().healNodes(leaderSet);
+    }
     pollCount = 0;
     Runnable retry =
         () -> {
