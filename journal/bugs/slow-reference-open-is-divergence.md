@@ -1,8 +1,8 @@
 # A slow `openState` is reported as a wrong state
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/slow-reference-open-is-divergence/repro`
+- Test: `WorkloadIT.passesWorkloadWhoseOpenOutlastsLivenessBound`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ An `openState` of 61 virtual seconds gets `wrong-workload-state`, also with 0.3.
 
 ## Fix
 
-None was tried yet.
+`ReplayCheck` counts the reference instance's unfinished operations. If a node's state needs the digest of one, the instance runs on for the
+run's elapsed time plus the liveness bound. That exceeds every operation that a node has finished. A digest that is still missing is a stall.
+
+The first case is now inconclusive, because its step `elect: A` times out while the nodes open. With a `wait` before that step, it passes.

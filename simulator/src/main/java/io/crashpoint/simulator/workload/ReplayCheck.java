@@ -24,20 +24,23 @@ import org.jspecify.annotations.Nullable;
  * real replica, it has its own classes, identity hash codes and orders of hashed collections.
  */
 public final class ReplayCheck implements IncarnationHost {
+  private final RunContext context;
   private final Cluster cluster;
   private final RunContext replayContext;
   private final Incarnation replay;
   private final Map<Long, Long> digestsByIndex = new HashMap<>();
   private long replayedIndex;
+  private int pendingOperationCount = 1;
   private @Nullable FailureCause replayFailure;
 
   /** Starts to check the nodes of {@code cluster}, whose target must have a workload. */
   public ReplayCheck(RunContext context, Cluster cluster) {
+    this.context = context;
     this.cluster = cluster;
     replayContext =
         context.withNewQueue().withDeployment(context.target().getSaltedCopy(), context.scenario());
     replay = new Incarnation(replayContext, this, 0, 0, DiskImage.EMPTY);
-    runInReplay(replay::startWorkload);
+    runInReplay(() -> replay.startWorkload(() -> pendingOperationCount--));
     // An observation is made inside a node's task, and the replay needs a task of its own.
     cluster.setWorkloadListener(
         (node, observation) ->
@@ -49,11 +52,13 @@ public final class ReplayCheck implements IncarnationHost {
     replay.releaseResources();
   }
 
-  /** The replay has its own virtual time, so the cluster does not run meanwhile. */
+  /**
+   * The replay has its own virtual time, so the cluster does not run meanwhile. Its timeout exceeds
+   * the duration of every operation that a node has finished.
+   */
   private void runInReplay(Runnable submission) {
-    BooleanSupplier isFinished =
-        () -> digestsByIndex.containsKey(replayedIndex) || replayFailure != null;
-    long timeoutMicros = replayContext.getLivenessBoundMicros();
+    BooleanSupplier isFinished = () -> pendingOperationCount == 0 || replayFailure != null;
+    long timeoutMicros = context.queue().getNowMicros() + replayContext.getLivenessBoundMicros();
     Thread thread = Thread.currentThread();
     ClassLoader previousLoader = thread.getContextClassLoader();
     thread.setContextClassLoader(replayContext.target().getClassLoader());
@@ -76,19 +81,39 @@ public final class ReplayCheck implements IncarnationHost {
       checkState(node, state);
     } else if (observation instanceof CommandGiven given && given.index() > replayedIndex) {
       replayedIndex = given.index();
-      runInReplay(() -> replay.applyToWorkload(given.index(), given.command()));
+      pendingOperationCount++;
+      runInReplay(
+          () ->
+              replay.applyToWorkload(
+                  given.index(), given.command(), () -> pendingOperationCount--));
     }
   }
 
   private void checkState(ClusterNode node, StateReached observation) {
-    String problem = describeProblem(observation);
     // A workload does not claim to detect damage to synced data, and a snapshot spreads it.
-    if (problem != null && !cluster.isAnyNodeCorrupted()) {
+    if (cluster.isAnyNodeCorrupted()) {
+      return;
+    }
+    if (isDigestPending(observation)) {
+      runInReplay(() -> {});
+    }
+    String problem = describeProblem(observation);
+    if (isDigestPending(observation)) {
+      String stall = "the replay of the committed commands did not finish an operation";
+      node.failIncarnation(
+          Event.FailureKind.STALLED, incarnation -> new FailureCause(stall, stall));
+    } else if (problem != null) {
       String site = "after " + ValueType.formatName(observation.operation());
       FailureCause cause = new FailureCause(site + ", " + problem, "workload state " + site);
       node.start();
       node.failIncarnation(Event.FailureKind.DIVERGED, incarnation -> cause);
     }
+  }
+
+  private boolean isDigestPending(StateReached observation) {
+    return pendingOperationCount > 0
+        && replayFailure == null
+        && !digestsByIndex.containsKey(observation.expectedIndex());
   }
 
   private @Nullable String describeProblem(StateReached observation) {
