@@ -24,7 +24,7 @@ class WorkloadIT {
   @Test
   void plantedBugIsFoundAndReplays() throws Exception {
     Launcher launcher = new Launcher(directory);
-    Path target = buildTarget();
+    Path target = buildTarget("raft");
 
     String output =
         launcher
@@ -43,7 +43,7 @@ class WorkloadIT {
   @Test
   void fixedWorkloadPasses() throws Exception {
     Launcher launcher = new Launcher(directory);
-    Path target = buildTarget(EXAMPLE.resolve("fix.patch").toString());
+    Path target = buildTarget("raft", EXAMPLE.resolve("fix.patch").toString());
 
     launcher
         .runCommand("check", "--target", target, "--runs", 60, "--threads", 2, "--output", "out")
@@ -114,6 +114,95 @@ class WorkloadIT {
     assertThat(checkWorkload(table, "Table.ROWS[0][0]")).contains("pass: 0 findings");
   }
 
+  @Test
+  void passesWorkloadWhoseOpenOutlastsLivenessBound() throws Exception {
+    Path target =
+        buildWorkload(
+            "jgroups-raft",
+            "",
+            "1",
+            "java.util.concurrent.locks.LockSupport.parkNanos(200_000_000_000L);");
+    Files.writeString(
+        directory.resolve("scenario.yaml"),
+        "{scenario_seed: 1, steps: [{wait: 250s}, {elect: A}, {write: 3}]}");
+
+    new Launcher(directory)
+        .runCommand("replay", "scenario.yaml", "--target", target)
+        .assertStatus(0);
+  }
+
+  /** Each result identifies the class loader of the object that the JDK has called. */
+  @Test
+  void passesWorkloadWithJvmWideRegistrations() throws Exception {
+    String members =
+        """
+        record Value(int number) implements Serializable {}
+        static class Handler extends java.net.URLStreamHandler {
+          protected java.net.URLConnection openConnection(java.net.URL url) { return new Connection(url); }
+        }
+        static class Connection extends java.net.URLConnection {
+          Connection(java.net.URL url) { super(url); }
+          public void connect() {}
+        }
+        static int filterCount, factoryCount;
+        static {
+          try {
+            java.lang.management.ManagementFactory.getPlatformMBeanServer()
+                .registerMBean(new javax.management.timer.Timer(), new javax.management.ObjectName("test:type=Timer"));
+          } catch (javax.management.JMException exception) { throw new IllegalStateException(exception); }
+          java.net.URL.setURLStreamHandlerFactory(protocol -> protocol.equals("memory") ? new Handler() : null);
+          ObjectInputFilter.Config.setSerialFilter(info -> {
+            filterCount++;
+            return info.serialClass() == Value.class ? ObjectInputFilter.Status.ALLOWED : ObjectInputFilter.Status.REJECTED;
+          });
+          ObjectInputFilter.Config.setSerialFilterFactory((current, next) -> { factoryCount++; return next; });
+        }
+        static int useRegistrations() {
+          try {
+            ((Connection) new java.net.URL("memory:value").openConnection()).connect();
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            new ObjectOutputStream(bytes).writeObject(new Value(1));
+            Value value = (Value) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+            if (filterCount == 0 || factoryCount == 0) throw new IllegalStateException("a registration was not called");
+            try {
+              ObjectInputFilter.Config.setSerialFilter(info -> ObjectInputFilter.Status.REJECTED);
+            } catch (IllegalStateException alreadySet) { return value.number; }
+            throw new IllegalStateException("one process has set two filters");
+          } catch (IOException | ClassNotFoundException exception) { throw new IllegalStateException(exception); }
+        }
+        """;
+    assertThat(checkWorkload(members, "useRegistrations()")).contains("pass: 0 findings");
+  }
+
+  @Test
+  void passesWorkloadThatFindsDriverThroughDriverManager() throws Exception {
+    Files.writeString(
+        Files.createDirectories(directory.resolve("sources/META-INF/services"))
+            .resolve("java.sql.Driver"),
+        "HashWorkload$Driver");
+    String members =
+        """
+        public static class Driver implements java.sql.Driver {
+          static {
+            try { java.sql.DriverManager.registerDriver(new Driver()); }
+            catch (java.sql.SQLException exception) { throw new IllegalStateException(exception); }
+          }
+          public java.sql.Connection connect(String url, Properties properties) { return null; }
+          public boolean acceptsURL(String url) { return url.equals("jdbc:test:"); }
+          public java.sql.DriverPropertyInfo[] getPropertyInfo(String url, Properties properties) { return null; }
+          public int getMajorVersion() { return 1; }
+          public int getMinorVersion() { return 0; }
+          public boolean jdbcCompliant() { return false; }
+          public java.util.logging.Logger getParentLogger() { return null; }
+        }
+        static int getDriverVersion() {
+          try { return java.sql.DriverManager.getDriver("jdbc:test:").getMajorVersion(); }
+          catch (java.sql.SQLException exception) { throw new IllegalStateException(exception); }
+        }
+        """;
+    assertThat(checkWorkload(members, "getDriverVersion()")).contains("pass: 0 findings");
+  }
+
   private String checkApplyExpression(String expression) throws Exception {
     return checkWorkload("", expression);
   }
@@ -123,6 +212,15 @@ class WorkloadIT {
    * expression} to its state.
    */
   private String checkWorkload(String members, String expression) throws Exception {
+    Path target = buildWorkload("raft", members, expression, "");
+    return new Launcher(directory)
+        .runCommand("check", "--target", target, "--runs", 8, "--fail-fast", "--threads", 2)
+        .output();
+  }
+
+  /** Returns a target with such a workload, whose {@code openState} runs {@code openStatement}. */
+  private Path buildWorkload(
+      String targetName, String members, String expression, String openStatement) throws Exception {
     Path sources = directory.resolve("sources");
     Path services = Files.createDirectories(sources.resolve("META-INF/services"));
     Files.writeString(services.resolve(Workload.class.getName()), "HashWorkload");
@@ -143,7 +241,7 @@ class WorkloadIT {
               %s
               long appliedIndex, digest;
               public byte[] createCommand(java.util.random.RandomGenerator random, int size) { return new byte[1]; }
-              public WorkloadState openState(java.nio.file.Path directory) { return new HashWorkload(); }
+              public WorkloadState openState(java.nio.file.Path directory) { %s return new HashWorkload(); }
               public long getAppliedIndex() { return appliedIndex; }
               public long computeDigest() { return digest; }
               public void applyCommand(long index, byte[] command) { digest += %s; appliedIndex = index; }
@@ -156,14 +254,12 @@ class WorkloadIT {
               }
             }
             """
-                .formatted(members, expression));
-    Path target = buildTarget();
+                .formatted(members, openStatement, expression));
+    Path target = buildTarget(targetName);
     runTool("javac", "--release", "17", "-proc:none", source.toString());
     runTool(
         "jar", "cf", target.resolve("adapter/bank.jar").toString(), "-C", sources.toString(), ".");
-    return new Launcher(directory)
-        .runCommand("check", "--target", target, "--runs", 8, "--fail-fast", "--threads", 2)
-        .output();
+    return target;
   }
 
   private static void runTool(String name, String... arguments) {
@@ -171,10 +267,12 @@ class WorkloadIT {
         .isZero();
   }
 
-  private Path buildTarget(String... patches) throws IOException, InterruptedException {
+  private Path buildTarget(String targetName, String... patches)
+      throws IOException, InterruptedException {
     Path target = directory.resolve("target");
     List<String> command =
-        new ArrayList<>(List.of(EXAMPLE.resolve("build").toString(), "raft", target.toString()));
+        new ArrayList<>(
+            List.of(EXAMPLE.resolve("build").toString(), targetName, target.toString()));
     command.addAll(List.of(patches));
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     byte[] output = process.getInputStream().readAllBytes();

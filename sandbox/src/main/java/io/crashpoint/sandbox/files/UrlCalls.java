@@ -1,20 +1,81 @@
 package io.crashpoint.sandbox.files;
 
+import io.crashpoint.sandbox.management.JvmRegistration;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.MalformedURLException;
+import java.net.Proxy;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLDecoder;
+import java.net.URLStreamHandler;
+import java.net.URLStreamHandlerFactory;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link URL} from reaching the host's files or the network. */
 public final class UrlCalls {
   private static final Set<String> EXTERNAL_PROTOCOLS = Set.of("file", "ftp", "http", "https");
 
+  private static final JvmRegistration<HandlerCache> HANDLERS =
+      new JvmRegistration<>(
+          HandlerCache.class,
+          () ->
+              URL.setURLStreamHandlerFactory(
+                  protocol -> findHandler(protocol) == null ? null : new DispatchingHandler()));
+
+  private record HandlerCache(
+      URLStreamHandlerFactory factory, Map<String, URLStreamHandler> handlersByProtocol) {}
+
+  /** The JDK keeps one handler for each protocol. This one calls that of the calling target. */
+  private static final class DispatchingHandler extends URLStreamHandler {
+    @Override
+    protected URLConnection openConnection(URL url) throws IOException {
+      return bindHandler(url).openConnection();
+    }
+
+    @Override
+    protected URLConnection openConnection(URL url, Proxy proxy) throws IOException {
+      return bindHandler(url).openConnection(proxy);
+    }
+
+    private static URL bindHandler(URL url) throws MalformedURLException {
+      URLStreamHandler handler = findHandler(url.getProtocol());
+      if (handler == null) {
+        throw new MalformedURLException("unknown protocol: " + url.getProtocol());
+      }
+      return new URL(null, url.toString(), handler);
+    }
+  }
+
   private UrlCalls() {}
+
+  @Replaces(URL.class)
+  public static void setURLStreamHandlerFactory(@Nullable URLStreamHandlerFactory factory) {
+    if (factory != null) {
+      HANDLERS.registerValue(new HandlerCache(factory, new ConcurrentHashMap<>()));
+    }
+  }
+
+  private static @Nullable URLStreamHandler findHandler(String protocol) {
+    HandlerCache cache = HANDLERS.findValue();
+    if (cache == null) {
+      return null;
+    }
+    if (!cache.handlersByProtocol.containsKey(protocol)) {
+      // The factory can be preempted, so it must not run under the lock of computeIfAbsent.
+      URLStreamHandler handler = cache.factory.createURLStreamHandler(protocol);
+      if (handler != null) {
+        cache.handlersByProtocol.putIfAbsent(protocol, handler);
+      }
+    }
+    return cache.handlersByProtocol.get(protocol);
+  }
 
   @Replaces(URL.class)
   public static InputStream openStream(URL url) throws IOException {

@@ -16,9 +16,8 @@ public final class BeanServers {
   private static final Set<String> REGISTRATION_METHODS =
       Set.of("registerMBean", "unregisterMBean");
 
-  /** Code outside a node's task has the key null. */
-  private final IdentityHashMap<@Nullable NodeEnvironment, NodeServer> serversByIncarnation =
-      new IdentityHashMap<>();
+  /** Code outside a node's task has its class loader as the key. */
+  private final IdentityHashMap<Object, NodeServer> serversByIncarnation = new IdentityHashMap<>();
 
   private static final class NodeServer {
     final MBeanServer server = MBeanServerFactory.newMBeanServer();
@@ -48,9 +47,9 @@ public final class BeanServers {
   }
 
   private static NodeServer getCurrentServer() {
-    return getInstance()
-        .serversByIncarnation
-        .computeIfAbsent(Sandbox.getCurrent().getEnvironment(), incarnation -> new NodeServer());
+    NodeEnvironment incarnation = Sandbox.getCurrent().getEnvironment();
+    Object owner = incarnation == null ? Sandbox.findTargetLoader() : incarnation;
+    return getInstance().serversByIncarnation.computeIfAbsent(owner, key -> new NodeServer());
   }
 
   private static BeanServers getInstance() {

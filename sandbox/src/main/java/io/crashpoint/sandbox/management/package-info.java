@@ -1,4 +1,4 @@
-/** Replaces the JDK's management beans and its platform MBeanServer. */
+/** Replaces the JDK's management beans, its platform MBeanServer and its other registries. */
 @NullMarked
 package io.crashpoint.sandbox.management;
 

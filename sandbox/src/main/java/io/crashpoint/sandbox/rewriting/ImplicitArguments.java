@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.management.JdbcDrivers;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.sandbox.time.DateCalls;
@@ -9,7 +10,9 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
-/** Passes a clock, time or seed to the calls in which the JDK would otherwise use a real one. */
+/**
+ * Supplies a clock, time, seed or drivers to the calls that would otherwise use those of the JVM.
+ */
 final class ImplicitArguments {
   private static final String CLOCK = "Ljava/time/Clock;";
 
@@ -33,6 +36,14 @@ final class ImplicitArguments {
       return next -> {
         CallRewriter.emitRuntimeCall(
             next, DateCalls.class, "setDefaultTime", parameters + ZIP_ENTRY);
+        call.accept(next);
+      };
+    }
+    if (call.owner.equals("java/sql/DriverManager")
+        && call.name.matches("getConnection|getDrivers?|drivers")) {
+      // The call is not replaced, because it returns only the drivers of its caller's loader.
+      return next -> {
+        CallRewriter.emitRuntimeCall(next, JdbcDrivers.class, "loadDrivers", "()V");
         call.accept(next);
       };
     }

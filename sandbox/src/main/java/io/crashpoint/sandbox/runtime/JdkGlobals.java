@@ -4,8 +4,10 @@ import java.io.InputStream;
 import java.io.PrintStream;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TimeZone;
@@ -38,11 +40,17 @@ public final class JdkGlobals {
   @Nullable PrintStream output;
   @Nullable PrintStream errorOutput;
   private @Nullable TimeZone timeZone;
+  private final Map<Class<?>, Object> registrations = new HashMap<>();
 
   public static JdkGlobals getCurrent() {
     Sandbox sandbox = Sandbox.getCurrent();
     NodeProcess process = sandbox.getProcess();
     return process == null ? sandbox.getRunState().globals : process.getGlobals();
+  }
+
+  /** Returns, by type, the factories and filters that a JVM accepts only once. */
+  public Map<Class<?>, Object> getRegistrations() {
+    return registrations;
   }
 
   public TimeZone getTimeZone() {

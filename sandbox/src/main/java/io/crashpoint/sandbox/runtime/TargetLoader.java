@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.runtime;
 
+import java.util.Map;
+
 /** Marks the class loader of a target, which tells its stack frames from those of the checker. */
 public interface TargetLoader {
   /**
@@ -16,4 +18,7 @@ public interface TargetLoader {
    * may be absent.
    */
   boolean hasTargetMethod(Class<?> type, String signature);
+
+  /** Returns, by type, what the target has registered for its whole JVM. All runs share the map. */
+  Map<Class<?>, Object> getRegistrations();
 }

@@ -1,0 +1,47 @@
+package io.crashpoint.sandbox.management;
+
+import io.crashpoint.sandbox.runtime.NodeProcess;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.TargetLoader;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A factory or filter that a JVM accepts only once. The JVM gets a dispatcher, which calls the
+ * value of the running incarnation, or else the first one of the caller's class loader.
+ */
+public final class JvmRegistration<T> {
+  private final Class<T> type;
+  private final Runnable installer;
+  private boolean installed;
+
+  /** {@code installer} gives the JDK the dispatcher, and throws if it is repeated. */
+  public JvmRegistration(Class<T> type, Runnable installer) {
+    this.type = type;
+    this.installer = installer;
+  }
+
+  /** Registers {@code value}. A second call in one incarnation throws the JDK's exception. */
+  public synchronized void registerValue(T value) {
+    NodeProcess process = Sandbox.getCurrent().getProcess();
+    boolean isRepeated =
+        process != null && process.getGlobals().getRegistrations().putIfAbsent(type, value) != null;
+    // A dependency's static fields are shared, so it may register in only one incarnation.
+    if (Sandbox.findTargetLoader() instanceof TargetLoader loader) {
+      loader.getRegistrations().putIfAbsent(type, value);
+    }
+    if (!installed || isRepeated) {
+      installer.run();
+      installed = true;
+    }
+  }
+
+  /** Returns what the calling target has registered, or null. */
+  public @Nullable T findValue() {
+    NodeProcess process = Sandbox.getCurrent().getProcess();
+    Object value = process == null ? null : process.getGlobals().getRegistrations().get(type);
+    if (value == null && Sandbox.findTargetLoader() instanceof TargetLoader loader) {
+      value = loader.getRegistrations().get(type);
+    }
+    return type.cast(value);
+  }
+}
