@@ -1,8 +1,8 @@
 # A handled stack overflow in a thread with a stack of 2 MiB is an escape
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/caught-stack-overflow-is-escape/repro`
+- Test: `RealJvmComparisonTest.returnsResultOfRareCall`, with `catchStackOverflow`
 
 ## Symptom
 
@@ -14,4 +14,4 @@ A thread catches `StackOverflowError`, as it would on a real JVM. The run is an 
 
 ## Fix
 
-None was tried yet. The limit should be the real stack size.
+The limit is the real stack size, 4 MiB. Above that an overflow stays an escape, because a real JVM might have completed the recursion.

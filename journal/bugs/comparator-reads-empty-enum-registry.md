@@ -1,8 +1,8 @@
 # A comparator over an enum's registry reads an empty copy
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/comparator-reads-empty-enum-registry/repro`
+- Test: `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `compareByRegistry` and `sortSetByRegistry`
 
 ## Symptom
 
@@ -14,4 +14,8 @@ A correct workload gets `node-failed` with a `NullPointerException`. It fails wi
 
 ## Fix
 
-None was tried yet. The same method reference in a `Function` field works.
+A final comparator that is linked only with the registry is shared with it. In a node's initializer, a method reference that becomes a
+comparator binds the shared field, so a node's own sorted set can use it too.
+
+Treating comparators as mutable was rejected, because all sets with one comparator would be shared. A node's set whose comparator captures the
+registry through a local variable [remains open](remaining-jdk-differences.md).

@@ -1,13 +1,13 @@
 # Two threads that close one channel block the run
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/concurrent-channel-close-blocks-run/repro`
+- Test: `RealJvmComparisonTest.awaitsConcurrentCloseOfChannel`; `returnsResultOfRareCall`, with `closeStreamWithChannel`
 
 ## Symptom
 
 Two threads close the channel of a stream that syncs in `close()`. The run is an error on JDK 17, and blocked for at least five minutes on JDK 25.
-It passes with 0.3.0. The test needs JDK 17.
+It passes with 0.3.0.
 
 ## Cause
 
@@ -15,4 +15,9 @@ Since e3b50be6, `SimulatedChannel.implCloseChannel` closes the stream under the 
 
 ## Fix
 
-None was tried yet. The stream must be closed outside that monitor.
+`close` is final, so the real monitor stays. `ChannelOwner` holds a simulated one too, for which the stream, a call of the channel's `close`
+and `Channels.newOutputStream` wait first. A second `close` that comes from other code of the JDK, such as reflection, still meets the real
+monitor, as under any other monitor of the JDK. Undoing the call of the stream's `close` was rejected: it would drop a correct library's sync.
+
+The same commit closed a stream's descriptor before the channel called an overriding `close` again, so a write or a sync there failed.
+The order is now the JDK's.

@@ -1,8 +1,8 @@
 # Rewriting makes a large method exceed 64 KiB
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/guards-make-method-too-large/repro`
+- Test: `LargeMethodTest`
 
 ## Symptom
 
@@ -14,4 +14,6 @@ A method with 6,000 calls of `StringBuilder.append(Object)`, or 6,500 of `Atomic
 
 ## Fix
 
-None was tried yet.
+`ClassRewriter` rewrites the class again, without the string guards and the loop marks in the method that was too large.
+Stores into a `ByteBuffer` had grown too. In such a class they report no range, so a mapped store that changes no byte dirties no page.
+All three are as in 0.3.0.

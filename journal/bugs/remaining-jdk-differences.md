@@ -10,6 +10,7 @@ Each of these can give a correct library a violation. The tests show them, and e
 
 - An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores in such a
   class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md).
+- A static sorted set sees an empty copy of an enum's registry, if its comparator captures that through a local variable.
 - A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
 - `Properties` with enum keys has an order that differs between JVMs.
 - An access to a mapping beyond its truncated file succeeds.
@@ -30,7 +31,7 @@ None for these:
 `returnsResultOfRareCall` tests five repaired cases: `SecureDirectoryStream`, interrupts in `Files.lines`, an overriding `close` after a channel's,
 and the monitors in a concatenated `StringBuffer` and in the iterator of a `Stack`.
 Two others are now escapes, which `reportsEscapeForRareCall` tests: a lambda that cannot be deserialized, and a stack overflow in a thread
-that asked for over 1 MiB. A real bug with either symptom is thus an error and no violation.
+that asked for over 4 MiB. A real bug with either symptom is thus an error and no violation.
 
 With `threads=none`, a thread's name stayed `main` after `setName`, which renamed the checker's thread. The name is now part of the run's
 state, like a system property; `returnsResultOfRealPlatform` tests it with `renameCurrentThread`.

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Implemented by every file channel of a simulated disk. */
 public interface DiskChannel {
@@ -22,6 +23,9 @@ public interface DiskChannel {
    * and closing that one closes {@code owner}.
    */
   FileChannel getInterruptibleChannel(Closeable owner);
+
+  /** Returns the {@code owner} of a channel from {@link #getInterruptibleChannel}, or null. */
+  @Nullable Closeable getOwner();
 
   /** Returns a channel that makes the calls of this one on {@code executor}. */
   AsynchronousFileChannel toAsynchronousChannel(Executor executor);

@@ -8,6 +8,7 @@ import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EnumRegistryTest {
@@ -20,7 +21,9 @@ class EnumRegistryTest {
         "addToUnrelatedField",
         "addBesideViewAndFactory",
         "addBesideComparator",
-        "addBesideLambda"
+        "addBesideLambda",
+        "compareByRegistry",
+        "sortSetByRegistry"
       })
   void readsAliasOfRegistryLikeRealJvm(String methodName, @TempDir Path home) throws Exception {
     Object expected = RegistryLibrary.class.getMethod(methodName).invoke(null);
@@ -34,15 +37,23 @@ class EnumRegistryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"addBesideHelper", "readDerivedSize", "addBesideCalledLambda"})
-  void reportsEscapeIfHelperOfInitializerUsesRegistry(String methodName, @TempDir Path home)
-      throws Exception {
+  @CsvSource({
+    "addBesideHelper, HelperFormat",
+    "readDerivedSize, CountedFormat",
+    "addBesideCalledLambda, CalledLambdaFormat"
+  })
+  void reportsEscapeIfHelperOfInitializerUsesRegistry(
+      String methodName, String enumName, @TempDir Path home) throws Exception {
     try (LoadedTarget target =
         LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
       for (int seed = 1; seed <= 2; seed++) {
         FixtureNode node = new FixtureNode(seed);
         assertThatThrownBy(() -> node.callMethod(target, "RegistryLibrary." + methodName))
-            .hasMessageContainingAll("Format$Registry", "[FORMATS]", "sharedClasses");
+            .hasMessageContainingAll(
+                "the initializer of %s$%s$Registry calls"
+                    .formatted(RegistryLibrary.class.getName(), enumName),
+                "[FORMATS]",
+                "sharedClasses");
       }
     }
   }

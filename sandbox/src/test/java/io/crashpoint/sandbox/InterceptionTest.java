@@ -224,7 +224,11 @@ class InterceptionTest {
   @ValueSource(strings = {"partialCopy", "cachedCopies"})
   void chargesLittleForSmallCopies(String operation) throws Throwable {
     callMethod("LoopLibrary.repeatCopy", operation);
+    // Each of the 512 iterations has the maximum cost of 32, and its copies add nothing.
+    sandbox.chargeIterations((int) Sandbox.BASE_BUDGET - 512 * 32, 1, false);
     assertThat(sandbox.isBudgetExceeded()).isFalse();
+    assertThatThrownBy(() -> sandbox.chargeIterations(1, 1, false))
+        .isInstanceOf(LoopBudgetError.class);
   }
 
   /** Expects the failure of the assertion; see journal/bugs/computation-escapes-work-budget.md. */

@@ -175,6 +175,7 @@ class RealJvmComparisonTest {
         "serializeHashMap",
         "findEqualListOfEnums",
         "copyTruncatedMapping",
+        "sortSetByCapturedRegistry",
         "advanceLoopInSynchronizingCallee"
       })
   void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
@@ -214,6 +215,8 @@ class RealJvmComparisonTest {
       strings = {
         "testForSecureDirectoryStream",
         "closeChannelOfStream",
+        "closeStreamWithChannel",
+        "catchStackOverflow",
         "readLinesWhileInterrupted",
         "concatenateLockedBuffer",
         "iterateLockedStack",
@@ -225,6 +228,16 @@ class RealJvmComparisonTest {
             RareCallLibrary.class
                 .getMethod(methodName, String.class)
                 .invoke(null, directory.toString()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"channel", "methodReference", "channelStream", "stream"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void awaitsConcurrentCloseOfChannel(String kind, @TempDir Path directory) throws Exception {
+    assertThat(
+            new FixtureNode(1)
+                .callMethod(threadedTarget, "RareCallLibrary.closeConcurrently", "/", kind))
+        .isEqualTo(RareCallLibrary.closeConcurrently(directory.toString(), kind));
   }
 
   @ParameterizedTest

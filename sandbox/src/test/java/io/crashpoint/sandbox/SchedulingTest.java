@@ -30,7 +30,18 @@ class SchedulingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"buffer", "long", "int", "iterator", "clock", "callee"})
+  @ValueSource(
+      strings = {
+        "buffer",
+        "long",
+        "int",
+        "iterator",
+        "clock",
+        "callee",
+        "calleeField",
+        "calleeBuffer",
+        "append"
+      })
   void finiteLoopTakesLittleVirtualTime(String shape) {
     assertThat((long) runProgram("measureLoop", shape)).isLessThan(50);
   }
@@ -49,7 +60,12 @@ class SchedulingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SchedulingLibrary.countQueuePolls", "FixtureTarget.countFlagPolls"})
+  @ValueSource(
+      strings = {
+        "SchedulingLibrary.countQueuePolls",
+        "SchedulingLibrary.countMapPolls",
+        "FixtureTarget.countFlagPolls"
+      })
   void busyWaitNeedsFewIterations(String methodName) {
     assertThat((Integer) new FixtureNode(1).callMethod(target, methodName)).isLessThan(2_000_000);
   }

@@ -29,6 +29,8 @@ import org.objectweb.asm.tree.MethodNode;
  * enum.
  */
 public final class EnumRegistries {
+  private static final String COMPARATOR = "Ljava/util/Comparator;";
+
   private EnumRegistries() {}
 
   /**
@@ -69,10 +71,9 @@ public final class EnumRegistries {
             .map(access -> access.name)
             .collect(Collectors.toSet());
     Set<String> sharedNames =
-        new FieldAliases(nested.name, indexMethods(outer, nested), isImmutableType)
-            .findAliases(accessedNames).stream()
-                .filter(mutableFieldNames::contains)
-                .collect(Collectors.toSet());
+        findAliases(accessedNames, outer, nested, isImmutableType).stream()
+            .filter(mutableFieldNames::contains)
+            .collect(Collectors.toSet());
     List<AbstractInsnNode> instructions =
         nested.methods.stream()
             .filter(method -> method.name.equals("<clinit>"))
@@ -103,6 +104,53 @@ public final class EnumRegistries {
   }
 
   /**
+   * Returns {@code fieldNames} with their aliases. A comparator does not link the collections that
+   * it orders, but is an alias itself if it is linked with nothing else.
+   */
+  private static Set<String> findAliases(
+      Set<String> fieldNames,
+      ClassNode outer,
+      ClassNode nested,
+      Predicate<String> isImmutableType) {
+    Map<String, MethodNode> methods = indexMethods(outer, nested);
+    Set<String> aliases =
+        new FieldAliases(nested.name, methods, isImmutableType.or(COMPARATOR::equals))
+            .findAliases(fieldNames);
+    Set<String> linkedNames =
+        new FieldAliases(nested.name, methods, isImmutableType).findAliases(fieldNames);
+    boolean addsOnlyComparators =
+        nested.fields.stream()
+            .filter(field -> linkedNames.contains(field.name) && !aliases.contains(field.name))
+            .allMatch(
+                field -> field.desc.equals(COMPARATOR) && (field.access & Opcodes.ACC_FINAL) != 0);
+    return addsOnlyComparators ? linkedNames : aliases;
+  }
+
+  /**
+   * Returns whether {@code access} loads the receiver of a method reference that becomes a
+   * comparator, as in {@code Comparator.comparing(RANKS::get)}.
+   */
+  private static boolean isCapturedByComparator(FieldInsnNode access) {
+    AbstractInsnNode next = access.getNext();
+    while (next.getOpcode() == Opcodes.DUP
+        || next.getOpcode() == Opcodes.POP
+        || next.getOpcode() < 0
+        || (next instanceof MethodInsnNode call && call.name.equals("requireNonNull"))) {
+      next = next.getNext();
+    }
+    if (access.getOpcode() != Opcodes.GETSTATIC
+        || !(next instanceof InvokeDynamicInsnNode reference)
+        || !reference.desc.startsWith("(" + access.desc + ")")) {
+      return false;
+    }
+    do {
+      next = next.getNext();
+    } while (next.getOpcode() < 0);
+    return reference.desc.endsWith(COMPARATOR)
+        || (next instanceof MethodInsnNode factory && factory.desc.endsWith(COMPARATOR));
+  }
+
+  /**
    * Returns whether {@code instruction} creates a lambda for a field that the initializer of {@code
    * nested} never reads.
    */
@@ -128,10 +176,12 @@ public final class EnumRegistries {
         new MethodNode(initializer.access, initializer.name, initializer.desc, null, null);
     initializer.accept(copy);
     // A node's initializer gets its own copies of the shared fields, which no other method uses.
+    // A comparator only reads, and outlives the initializer, so it gets the original.
     for (AbstractInsnNode instruction : initializer.instructions.toArray()) {
       if (instruction instanceof FieldInsnNode access
           && access.owner.equals(className)
-          && sharedFields.names().contains(access.name)) {
+          && sharedFields.names().contains(access.name)
+          && !isCapturedByComparator(access)) {
         HolderAccesses.redirectToHolder(initializer.instructions, access, className);
       }
     }

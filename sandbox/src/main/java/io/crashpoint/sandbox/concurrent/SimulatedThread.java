@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.threads.WaitKind;
@@ -21,7 +22,6 @@ public class SimulatedThread implements Runnable {
   public static final int MAX_PRIORITY = Thread.MAX_PRIORITY;
 
   private static final int MAX_NANOS = 999_999;
-  private static final long DEFAULT_STACK_BYTES = 1 << 20;
 
   /** Null if the thread was created outside a node, and so can never start. */
   final @Nullable ScheduledThread scheduled;
@@ -113,9 +113,11 @@ public class SimulatedThread implements Runnable {
    */
   static void checkStackOverflow(Throwable exception) {
     if (exception instanceof StackOverflowError
-        && currentThread().stackSize > DEFAULT_STACK_BYTES) {
+        && currentThread().stackSize > SandboxThread.STACK_BYTES) {
       Escapes.reportEscape(
-          "a stack overflow in a thread whose stackSize is not simulated; limit the recursion");
+          "a stack overflow in a thread whose stackSize exceeds the simulated "
+              + SandboxThread.STACK_BYTES
+              + " bytes; limit the recursion or stackSize");
     }
   }
 

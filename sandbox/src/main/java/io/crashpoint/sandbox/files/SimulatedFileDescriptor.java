@@ -25,6 +25,8 @@ public final class SimulatedFileDescriptor {
 
   private final @Nullable FileChannel channel;
   private final @Nullable OutputStream standardStream;
+  private @Nullable FileChannel interruptibleChannel;
+  private boolean isCloseStarted;
 
   /** Creates an invalid descriptor. */
   public SimulatedFileDescriptor() {
@@ -59,7 +61,8 @@ public final class SimulatedFileDescriptor {
     if (channel == null) {
       throw Escapes.blockEscape("a channel of a descriptor that is not a file; use its stream");
     }
-    return ((DiskChannel) channel).getInterruptibleChannel(owner);
+    interruptibleChannel = ((DiskChannel) channel).getInterruptibleChannel(new ChannelOwner(owner));
+    return interruptibleChannel;
   }
 
   FileChannel requireChannel() throws IOException {
@@ -114,8 +117,16 @@ public final class SimulatedFileDescriptor {
   }
 
   void closeFile() throws IOException {
-    if (channel != null) {
-      channel.close();
+    if (channel == null || isCloseStarted) {
+      return;
+    }
+    isCloseStarted = true;
+    ChannelOwner.awaitClose(interruptibleChannel);
+    try (channel) {
+      // As in the JDK, the channel calls its stream's close while the descriptor is still valid.
+      if (interruptibleChannel != null) {
+        interruptibleChannel.close();
+      }
     }
   }
 }

@@ -166,6 +166,11 @@ public final class StreamCalls {
   }
 
   @Replaces(Channels.class)
+  public static OutputStream newOutputStream(WritableByteChannel channel) {
+    return ChannelOwner.createOutputStream(channel);
+  }
+
+  @Replaces(Channels.class)
   public static Writer newWriter(WritableByteChannel channel, String charsetName) {
     return newWriter(channel, Charset.forName(charsetName));
   }
@@ -179,7 +184,7 @@ public final class StreamCalls {
   public static Writer newWriter(
       WritableByteChannel channel, CharsetEncoder encoder, int bufferBytes) {
     return new SimulatedStreamWriter(
-        Channels.newOutputStream(channel),
+        newOutputStream(channel),
         encoder.reset(),
         bufferBytes < 0 ? BUFFER_BYTES : Math.max(MIN_WRITER_BUFFER_BYTES, bufferBytes));
   }

@@ -14,8 +14,12 @@ import org.objectweb.asm.tree.MethodInsnNode;
 final class MappedBufferRewriter extends CallInstrumenter {
   private static final String BUFFER_ARGUMENT = "(Ljava/nio/Buffer;)V";
 
-  MappedBufferRewriter(ClassVisitor next) {
+  private final boolean reportsRanges;
+
+  /** Without {@code reportsRanges}, the disk sees only the stores that change a byte. */
+  MappedBufferRewriter(ClassVisitor next, boolean reportsRanges) {
     super(next);
+    this.reportsRanges = reportsRanges;
   }
 
   @Override
@@ -68,12 +72,12 @@ final class MappedBufferRewriter extends CallInstrumenter {
     }
   }
 
-  private static void emitStore(MethodInsnNode call, MethodVisitor next, int freeSlot) {
+  private void emitStore(MethodInsnNode call, MethodVisitor next, int freeSlot) {
     Type[] types = Type.getArgumentTypes(call.desc);
     int[] slots = storeArguments(call, next, freeSlot);
     next.visitInsn(Opcodes.DUP);
     emitHook(next, "beginStore", BUFFER_ARGUMENT);
-    boolean storesBytes = call.owner.endsWith("ByteBuffer") && types.length > 0;
+    boolean storesBytes = reportsRanges && call.owner.endsWith("ByteBuffer") && types.length > 0;
     boolean isRelative = storesBytes && (types.length == 1 || types[0].getSort() != Type.INT);
     if (isRelative) {
       // buffer -> position, buffer

@@ -2,8 +2,10 @@ package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.concurrent.MonitorCalls;
 import io.crashpoint.sandbox.concurrent.ThreadCalls;
+import io.crashpoint.sandbox.files.ChannelOwner;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
+import java.util.regex.Pattern;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
@@ -12,11 +14,14 @@ import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * Passes the receiver to the runtime before a call on an object that may be the JDK's own: a {@link
- * StringBuffer}, which has no subclass, or a {@link CompletionStage} with its default executor.
+ * StringBuffer}, which has no subclass, a channel, whose {@code close} is final, or a {@link
+ * CompletionStage} with its default executor.
  */
 final class ReceiverRewriter extends CallInstrumenter {
   private static final Set<String> STRING_BUFFER_TYPES =
       Set.of("java/lang/StringBuffer", "java/lang/Appendable", "java/lang/CharSequence");
+  private static final Pattern CHANNEL_TYPES =
+      Pattern.compile("java/(nio/channels/[\\w/]*Channel|io/Closeable|lang/AutoCloseable)");
 
   ReceiverRewriter(ClassVisitor next) {
     super(next);
@@ -27,7 +32,12 @@ final class ReceiverRewriter extends CallInstrumenter {
     return (call.getOpcode() == Opcodes.INVOKEVIRTUAL
             || call.getOpcode() == Opcodes.INVOKEINTERFACE)
         && (STRING_BUFFER_TYPES.contains(call.owner)
+            || mayCloseChannel(call)
             || usesDefaultExecutor(call.owner, call.name, call.desc));
+  }
+
+  private static boolean mayCloseChannel(MethodInsnNode call) {
+    return call.name.equals("close") && CHANNEL_TYPES.matcher(call.owner).matches();
   }
 
   static boolean usesDefaultExecutor(String owner, String name, String descriptor) {
@@ -43,6 +53,8 @@ final class ReceiverRewriter extends CallInstrumenter {
     if (STRING_BUFFER_TYPES.contains(call.owner)) {
       CallRewriter.emitRuntimeCall(
           next, MonitorCalls.class, "awaitStringBuffer", "(Ljava/lang/Object;)V");
+    } else if (mayCloseChannel(call)) {
+      CallRewriter.emitRuntimeCall(next, ChannelOwner.class, "awaitClose", "(Ljava/lang/Object;)V");
     } else {
       CallRewriter.emitRuntimeCall(
           next, ThreadCalls.class, "checkDefaultExecutor", "(Ljava/lang/Object;)V");
