@@ -15,9 +15,11 @@ state_sql="coalesce(substring(pg_read_file('crashpoint.state', 0, 100, true) FRO
 # promoted beside a trusted member: that one streams the log from the lock's holder, and then wins.
 is_trusted_sql="(pg_stat_file('crashpoint.suspect', true) IS NULL)"
 
-# True on a primary once a standby has the whole log of the previous timeline.
+# True on a primary once a standby has the whole log of the previous timeline. The name excludes
+# pg_basebackup, which streams the log long before it has the tables.
 # shellcheck disable=SC2034 # The scripts that source this one use it.
-has_replica_sql="EXISTS (SELECT FROM pg_stat_replication WHERE state = 'streaming' AND flush_lsn > coalesce(pg_last_wal_replay_lsn(), '0/0'))"
+has_replica_sql="EXISTS (SELECT FROM pg_stat_replication WHERE application_name LIKE 'member_'
+  AND state = 'streaming' AND flush_lsn > coalesce(pg_last_wal_replay_lsn(), '0/0'))"
 
 # Extends a file and syncs the log, so it fails on a full disk and times out on a hung one.
 # shellcheck disable=SC2034 # The scripts that source this one use it.

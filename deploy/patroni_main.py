@@ -101,6 +101,20 @@ def rename_rewound_standby(get_parameters: Method, *arguments: Any) -> Any:
     return parameters
 
 
+def add_keepalives(format_dsn: Method, *arguments: Any, **options: Any) -> str:
+    """pg_rewind and pg_basebackup have no timeout, so they would wait two hours for a source that has lost power."""
+    return f"{format_dsn(*arguments, **options)} keepalives_idle=10 keepalives_interval=10 keepalives_count=5"
+
+
+def remove_control_file_first(remove_data_directory: Method, server: Postgresql) -> None:
+    """Without its control file, check-data-directory rejects whatever an interrupted removal leaves."""
+    control_file = Path(server.data_dir, "global", "pg_control")
+    if control_file.exists():
+        control_file.unlink()
+        subprocess.check_call(["sync", control_file.parent])
+    remove_data_directory(server)
+
+
 def stop_logger(shutdown: Method, logger: PatroniLogger) -> None:
     """SIGTERM raises SystemExit anywhere. In Condition.notify, that leaves a stale waiter, which takes the next notification.
 
@@ -123,6 +137,8 @@ if __name__ == "__main__":
     wrap_method(Rewind, "execute", rewind_only_replicated_log)
     wrap_method(Rewind, "pg_rewind", rewind_with_marker)
     wrap_method(ConfigHandler, "primary_conninfo_params", rename_rewound_standby)
+    wrap_method(ConfigHandler, "format_dsn", add_keepalives)
+    wrap_method(Postgresql, "remove_data_directory", remove_control_file_first)
     wrap_method(PatroniLogger, "shutdown", stop_logger)
     PROMOTION_MARKER.unlink(missing_ok=True)
     main()

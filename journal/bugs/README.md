@@ -143,6 +143,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
+| [`postgres.damaged` left no space for the clone](failed-rewind-fills-disk.md) | fixed | `StoreCloneCheck.deletesDamagedDirectoryOnFullDisk` |
 | [A failed start replaced a baseline in `previous/`](failed-start-replaces-baseline-in-previous.md) | fixed | `OutputReuseIT.aFailureMovesNothingThatTheCommandWouldKeep` |
 | [A failed start replaced saved findings in `previous/`](failed-start-replaces-saved-findings-in-previous.md) | fixed | `OutputReuseIT.refusesAnInputThatAFailedCommandHasReplaced` |
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
@@ -209,6 +210,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
 | [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | `StoreRestoreCheck.repeatsInterruptedFirstStart` |
+| [A member that crashed while Patroni deleted its directory never started again](interrupted-removal-blocks-election.md) | fixed | `StoreCloneCheck.rejectsDirectoryWhoseRemovalWasInterrupted` |
 | [A power loss during a rewind stopped the store](interrupted-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopDuringRewind`, `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` |
 | [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | `StoreFailoverCheck.keepsFormerPrimaryLogUntilThirdMemberHasIt` |
 | [An interrupted voter change leaves a learner](interrupted-voter-change-leaves-learner.md) | fixed | `InterruptedVoterChangeIT`, `LearnerRemoverTest` |
@@ -350,6 +352,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
 | [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
 | [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
+| [A power loss of the primary during a rewind stopped the store](rewind-hangs-after-source-power-loss.md) | fixed | `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` checks the connection's options |
 | [A rewind still made a suspect store copy trusted](rewind-still-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
 | [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
@@ -449,6 +452,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finding that a run showed was marked `fixed`](unconfirmed-finding-marked-fixed.md) | fixed | `BaselineChainIT.anUnconfirmedViolationKeepsItsEarlierFindingOngoing` |
 | [Without `step`, the quorums of `by_coordinator` and `half_of_even` were not checked](undecided-quorums-pass-without-steps.md) | fixed | `UnorderedQuorumTest` |
 | [A scripted progress check ran without its capability](undeclared-progress-step.md) | fixed | `LivenessCheckTest.scriptedSteadyStateCheckNeedsItsCapability` |
+| [An unfinished clone counted as a replica, and one lost disk lost the ledger](unfinished-clone-permits-rewind.md) | fixed | `StoreCloneCheck.permitsNoRewindForLogStreamOfClone` |
 | [An unfinished report overwrote the one in `previous/`](unfinished-report-overwrites-previous.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [`check /dev/stdin` failed on an unlinked file](unlinked-standard-input-fails-check.md) | fixed | `OutputReuseIT.readsAConfigurationFromAnUnlinkedStandardInput` |
 | [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |

@@ -22,6 +22,7 @@ Later bugs stop a fleet too, but none is a proven cause:
 | [A paused commit probe](paused-probe-blocks-all-coordinators.md) | The probe is newer than the first two stops. The bug also needs a paused or unreachable coordinator |
 | [Preemption of a finished task](preemption-reopens-finished-task.md) | It fits the first if a worker restarted during the outage, and its task was preempted |
 | [A restart after a rewind](restart-after-rewind-blocks-election.md) | It fits the first if a failover came just before the power loss |
+| [A Patroni that hangs in its shutdown](restart-to-clone-hangs.md) | It needs a SIGTERM, which a power loss does not send. It stops one member, and not one task |
 
 ## Fix
 

@@ -35,6 +35,9 @@ final class StoreRewindCheck {
           "the rewind is complete",
           () -> Files.notExists(memberDirectory.resolve("postgres/crashpoint.rewound")));
       assertThat(memberDirectory.resolve("postgres.damaged")).doesNotExist();
+      assertThat(directory.resolve("patroni-" + formerPrimary + ".log"))
+          .content()
+          .containsPattern("running pg_rewind from .* keepalives_idle=10 ");
       store.commitAndAudit();
     }
   }

@@ -75,6 +75,8 @@ final class TestStore implements AutoCloseable {
         builder
             .environment()
             .put("CRASHPOINT_SUPERVISOR_PID", Long.toString(ProcessHandle.current().pid()));
+        // A test replaces a program by a stub in bin/.
+        builder.environment().put("PATH", directory.resolve("bin") + ":" + System.getenv("PATH"));
         restartLoops.computeIfAbsent(index, key -> new ArrayList<>()).add(builder.start());
       }
     }

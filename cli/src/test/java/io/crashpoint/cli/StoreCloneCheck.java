@@ -1,0 +1,94 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Checks the stages of a member's clone. It needs the packages that .ci/fleet installs. */
+@Execution(ExecutionMode.CONCURRENT)
+final class StoreCloneCheck {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @Test
+  void permitsNoRewindForLogStreamOfClone() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.runShell(
+          """
+          source %s
+          load_store config/store
+          query_primary "CREATE ROLE replicator LOGIN REPLICATION PASSWORD '$replication_password'"
+          for name in pg_basebackup member1; do
+            mkdir $name
+            PGPASSWORD=$replication_password $postgres_bin/pg_receivewal --synchronous --no-loop -D $name \\
+              -d "postgresql://replicator@$(list_addresses 2)/postgres?application_name=$name" &
+            until [[ $(query_primary "SELECT state FROM pg_stat_replication
+                WHERE application_name = '$name' AND flush_lsn IS NOT NULL") == streaming ]]; do
+              kill -0 $!
+              sleep 0.1
+            done
+            if bash $deploy_directory/check-rewind config/store; then echo $name; fi
+          done >permitted-names
+          kill -KILL $(jobs -p)
+          """
+              .formatted(TestStore.locateScript("common.sh")));
+      assertThat(directory.resolve("permitted-names")).hasContent("member1");
+    }
+  }
+
+  @Test
+  void rejectsDirectoryWhoseRemovalWasInterrupted() throws Exception {
+    Files.writeString(
+        directory.resolve("interrupt_removal.py"),
+        """
+        import runpy, shutil, sys, types
+        import patroni.__main__
+        from patroni.postgresql import Postgresql
+
+        Postgresql.remove_data_directory = lambda server: shutil.rmtree(server.data_dir + "/pg_xact")
+        patroni.__main__.main = lambda: Postgresql.remove_data_directory(types.SimpleNamespace(data_dir="store-0/postgres"))
+        runpy.run_path(sys.argv[1], run_name="__main__")
+        """);
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.killMembers(0);
+      store.runShell(
+          "$(sed -n '1s/^#!//p' $(command -v patroni)) interrupt_removal.py "
+              + TestStore.locateScript("patroni_main.py"));
+      store.runShell(
+          TestStore.locateScript("check-data-directory") + " store-0/postgres; (($? == 3))");
+    }
+  }
+
+  @Test
+  void deletesDamagedDirectoryOnFullDisk() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      TestStore.Roles roles = store.startStore();
+      // Each clone fails, as on a full disk. The standby keeps its connection.
+      store.queryPrimary("ALTER ROLE replicator NOLOGIN");
+      store.waitForReplay();
+      store.killMembers(roles.asynchronous());
+      Path memberDirectory = directory.resolve("store-" + roles.asynchronous());
+      Files.delete(memberDirectory.resolve("postgres/global/pg_control"));
+      new Launcher(directory).writeFile("bin/df", "#!/bin/sh\necho Avail; echo 0\n");
+      store.runShell("chmod 755 bin bin/df");
+      store.startMembers(roles.asynchronous());
+      store.waitForLog(roles.asynchronous(), "has no space for a clone");
+      TestFleet.waitUntil(
+          "postgres.damaged is deleted",
+          () -> Files.notExists(memberDirectory.resolve("postgres.damaged")));
+      store.queryPrimary("ALTER ROLE replicator LOGIN");
+      store.waitUntilReady();
+      store.commitAndAudit();
+    }
+  }
+}
