@@ -24,6 +24,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class ExhaustiveStrategyTest {
@@ -122,17 +124,20 @@ class ExhaustiveStrategyTest {
 
   @Test
   void secondCrashThatLeavesOtherBytesInEqualFilesGetsARun() {
-    assertThat(countSecondCrashRuns(0)).as("the audited crash").isEqualTo(1);
-    assertThat(countSecondCrashRuns(1)).isGreaterThanOrEqualTo(3);
+    assertThat(countSecondCrashRuns(0))
+        .as("only the audited crash is in the recovery")
+        .isEqualTo(Map.of(Phase.RECOVERY, 1L, Phase.FOLLOWER, 12L));
+    assertThat(countSecondCrashRuns(1)).isEqualTo(Map.of(Phase.RECOVERY, 4L, Phase.FOLLOWER, 12L));
   }
 
   @Test
   void nodeThatStoresNothingAfterItsRecoveryGetsOnlyTheAuditedSecondCrash() {
-    assertThat(listIdleSecondCrashes(0)).hasSize(1);
-    List<CallAddress> addresses = listIdleSecondCrashes(1);
-    assertThat(addresses).hasSizeBetween(3, 4);
-    assertThat(addresses.stream().filter(address -> address.phase() != Phase.RECOVERY).distinct())
-        .hasSizeLessThan(2);
+    assertThat(listIdleSecondCrashes(0)).map(CallAddress::phase).containsExactly(Phase.RECOVERY);
+    assertThat(listIdleSecondCrashes(1))
+        .as("the audited crash, and one after each of the three increments")
+        .hasSize(4)
+        .doesNotHaveDuplicates()
+        .allMatch(address -> address.phase() == Phase.RECOVERY);
   }
 
   /**
@@ -168,7 +173,7 @@ class ExhaustiveStrategyTest {
         });
   }
 
-  private static int countSecondCrashRuns(int increment) {
+  private static Map<Phase, Long> countSecondCrashRuns(int increment) {
     RunExecutor executor =
         createExecutor(
             createCountingTarget(increment),
@@ -179,8 +184,8 @@ class ExhaustiveStrategyTest {
         .executeRun(new RunTask(1, crashed, 1), new SearchState())
         .corpusCandidates()
         .stream()
-        .filter(candidate -> candidate.fault().address().phase() == Phase.RECOVERY)
-        .toList()
-        .size();
+        .collect(
+            Collectors.groupingBy(
+                candidate -> candidate.fault().address().phase(), Collectors.counting()));
   }
 }
