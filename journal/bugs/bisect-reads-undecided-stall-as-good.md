@@ -14,5 +14,7 @@ The [fix for reruns](load-stall-finding-reads-as-fixed.md) missed `BisectCheck`,
 
 ## Fix
 
-For such a finding, an undecided stall of its own run or of any variant gives 125 and names the setting. An error in the own run also gives 125;
-no test covers that case.
+For such a finding, an undecided stall of its own run or of any variant gives 125 and names the setting.
+
+This fix also added a branch for an own run with the verdict `error`. It was unreachable and is removed: such a run throws, and `ReplayCommand`
+turns that into 125. `BisectIT.errorInTheOwnRunIsSkippedAlthoughAllVariantsWouldPass` covers it.

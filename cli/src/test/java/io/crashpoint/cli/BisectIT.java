@@ -1,5 +1,11 @@
 package io.crashpoint.cli;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.Configuration;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
@@ -44,6 +50,37 @@ class BisectIT {
 
     runBisect(HEADER + "steps: [elect]", "--library", "absent.jar").assertStatus(125);
     runBisect(HEADER + "steps: [elect]", "--target", target).assertStatus(125);
+  }
+
+  /** The Raft target, whose first run ends with an error. All later runs pass. */
+  public static final class FirstRunErrorTarget extends ForwardingTarget {
+    private boolean errorThrown;
+
+    public FirstRunErrorTarget() throws ReflectiveOperationException {
+      super(
+          (Target)
+              Class.forName("io.crashpoint.targets.raft.RaftTarget")
+                  .getConstructor()
+                  .newInstance());
+    }
+
+    @Override
+    public void formatNode(NodeEnvironment environment, Configuration configuration)
+        throws IOException {
+      if (!errorThrown) {
+        errorThrown = true;
+        throw new IOException("the first formatNode fails");
+      }
+      super.formatNode(environment, configuration);
+    }
+  }
+
+  @Test
+  void errorInTheOwnRunIsSkippedAlthoughAllVariantsWouldPass() throws IOException {
+    Path target = RaftVariantBundle.createBundle(directory, FirstRunErrorTarget.class);
+
+    assertThat(runBisect(HEADER + "steps: [elect]", "--target", target).assertStatus(125).output())
+        .contains("could not format node", "the first formatNode fails");
   }
 
   private Launcher.Result runBisect(String text, Object... options) throws IOException {

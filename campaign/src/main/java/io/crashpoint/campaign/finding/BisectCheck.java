@@ -3,7 +3,6 @@ package io.crashpoint.campaign.finding;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Rule;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
@@ -115,9 +114,6 @@ public final class BisectCheck {
     Violation other = own.violation();
     if (other != null) {
       return new Result(Answer.SKIP, "its scenario ends at another violation: " + other.message());
-    }
-    if (own.verdict() == Verdict.ERROR) {
-      return new Result(Answer.SKIP, own.message());
     }
     String stall =
         Optional.ofNullable(own.statistics().getUndecidedStall())
