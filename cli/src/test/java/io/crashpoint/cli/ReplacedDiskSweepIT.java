@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,5 +36,43 @@ class ReplacedDiskSweepIT {
                 .assertStatus(3)
                 .output())
         .contains("node B alone does not recover correctly");
+  }
+
+  /** The example workload has a bug at these crash points, which a longer wait shows. */
+  @Test
+  void workloadStateOfAReplacedDiskIsNoPass() throws IOException {
+    Files.writeString(
+        directory.resolve("sweep.yaml"),
+        """
+        seed: 1
+        sweep: {nodes: B, phase: leader}
+        steps: [{elect: B}, {write: 7}, {wait: 2s}, {burst: {nodes: B}}, {wait: 15ms}, {lose_disk: B}]
+        """);
+    Launcher launcher = new Launcher(directory);
+    launcher
+        .runProcess(
+            List.of(Launcher.ROOT.resolve("examples/workload/build").toString(), "raft", "bank"))
+        .assertStatus(0);
+
+    assertThat(
+            launcher
+                .runCommand("check", "sweep.yaml", "--target", "./bank")
+                .assertStatus(3)
+                .output())
+        .contains("node B alone cannot check its workload state");
+  }
+
+  @Test
+  void refusalOfADamagedDiskIsExcused() throws IOException {
+    Files.writeString(
+        directory.resolve("sweep.yaml"),
+        """
+        seed: 1
+        sweep: {nodes: B, phase: leader, recovery: true}
+        disk: {model: corrupt}
+        steps: [{elect: A}, {write: 3}, {wait: 1s}, {transfer: B}, {wait: 38ms}, {lose_disk: B}]
+        """);
+
+    new Launcher(directory).runCommand("check", "sweep.yaml").assertStatus(0);
   }
 }

@@ -21,4 +21,11 @@ public record RecoveryAnswer(
    */
   public static final RecoveryAnswer DISK_REPLACED =
       new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "unknown (disk replaced)");
+
+  /**
+   * A step replaced the disk before any recovery finished, and recovery alone cannot check the
+   * state of the target's workload.
+   */
+  public static final RecoveryAnswer WORKLOAD_UNCHECKED =
+      new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "unknown (workload unchecked)");
 }

@@ -40,6 +40,8 @@ public record SweepRow(
       }
     } else if (RecoveryAnswer.DISK_REPLACED.equals(recovery)) {
       configurations.add(RecoveryAnswer.DISK_REPLACED.configuration());
+    } else if (RecoveryAnswer.WORKLOAD_UNCHECKED.equals(recovery)) {
+      configurations.add(RecoveryAnswer.WORKLOAD_UNCHECKED.configuration());
     } else if (recovery != null) {
       histories.add(recovery.installedHistory() ? "new" : "old");
       configurations.add(recovery.configuration());

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -72,15 +73,11 @@ final class SweepTotals {
                 + (missingNodes.isEmpty() ? "" : " for " + String.join(" or ", missingNodes)));
       }
     }
-    rows.values().stream()
-        .filter(row -> row.configurations().contains(RecoveryAnswer.DISK_REPLACED.configuration()))
-        .map(SweepRow::address)
-        .findFirst()
-        .ifPresent(
-            address ->
-                shortfalls.add(
-                    "node %s alone does not recover correctly from a crash at %s, but a step replaces that disk before the node has recovered; put a wait before the step"
-                        .formatted(NodeSet.formatNode(address.node()), address.formatCall())));
+    describeReplacedDisk(RecoveryAnswer.DISK_REPLACED, "does not recover correctly from", config)
+        .ifPresent(shortfalls::add);
+    describeReplacedDisk(
+            RecoveryAnswer.WORKLOAD_UNCHECKED, "cannot check its workload state after", config)
+        .ifPresent(shortfalls::add);
     // An excused refusal to start decides a crash point only if its node and phase were checked.
     List<String> checkedNodes =
         rows.values().stream()
@@ -102,6 +99,23 @@ final class SweepTotals {
                   uncheckedRows.size(), NodeSet.formatNode(first.node()), first.formatCall()));
     }
     return shortfalls;
+  }
+
+  /** Describes the first row that has {@code answer}. */
+  private Optional<String> describeReplacedDisk(
+      RecoveryAnswer answer, String problem, CampaignConfig config) {
+    return rows.values().stream()
+        .filter(row -> row.configurations().contains(answer.configuration()))
+        .map(SweepRow::address)
+        .findFirst()
+        .map(
+            address ->
+                "node %s alone %s a crash at %s%s, but a step replaces that disk before the node has recovered; put a wait before the step"
+                    .formatted(
+                        NodeSet.formatNode(address.node()),
+                        problem,
+                        address.formatCall(),
+                        config.isEnabled(Option.SWEEP_RECOVERY) ? " or a second crash" : ""));
   }
 
   private List<CallAddress> listAddresses(String profile) {
