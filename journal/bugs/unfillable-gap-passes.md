@@ -6,7 +6,7 @@
 
 ## Symptom
 
-A follower lacks one event, then reports two conflicting entries durable. It held neither, and one event adds at most one
+A follower lacks two events, then reports three conflicting entries durable. It held none, and one event adds at most one
 of them, yet the trace passes.
 
 ## Cause
@@ -32,3 +32,7 @@ The reproduction itself had a filling: its entry can be saved past the ends of t
 
 A leader's missing append was also taken for a possible change to a smaller quorum, although a follower had recorded it as a command
 (`SingleGapTest.hidesNoVoterChangeInAKnownCommand`).
+
+The third reproduction reported two conflicting entries durable after one missing event. The new entries that notices, acknowledgements
+and the next append name must now lie in one history, and be saved unless one append explains them
+(`SingleGapTest.addsOneHistoryInAMissingEvent`, `hidesNoTwoAppendsInAMissingEvent`). That leaves 8,107 of those traces.

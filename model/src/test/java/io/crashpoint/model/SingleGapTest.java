@@ -138,6 +138,82 @@ class SingleGapTest {
     assertUnordered(script, expected);
   }
 
+  /** B holds index 1, and reports index 2 of term 1 and then another entry durable. */
+  @ParameterizedTest
+  @CsvSource({"1,2,2,two-histories-in-one-event", "2,2,2,PASS", "1,2,1,PASS", "1,1,1,PASS"})
+  void addsOneHistoryInAMissingEvent(int missingCount, int index, int term, String expected) {
+    assertUnordered(
+        Script.createCluster()
+            .proposeCommand(A)
+            .skipEvents(B, missingCount)
+            .emitEvent(B, new Event.LogDurable(2, 1))
+            .emitEvent(B, new Event.LogDurable(index, term)),
+        expected);
+  }
+
+  /** B's log grows past index 3 of term 1, which is never saved, so no install can explain it. */
+  @ParameterizedTest
+  @CsvSource({
+    "1,true,two-saved-histories",
+    "1,false,two-saved-histories",
+    "2,true,PASS",
+    "2,false,PASS"
+  })
+  void hidesNoTwoAppendsInAMissingEvent(int missingCount, boolean appended, String expected) {
+    Script script =
+        new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5)
+            .electLeader(A, 1, C, Script.D)
+            .saveEntries(A, B, C, Script.D, Script.E)
+            .proposeCommand(A)
+            .proposeCommand(A)
+            .proposeCommand(A);
+    Event event =
+        appended
+            ? new Event.EntryAppended(script.nodes[A].log.get(3), 1)
+            : new Event.LogDurable(3, 1);
+    script
+        .skipEvents(B, missingCount)
+        .emitEvent(B, event)
+        .electLeader(C, 2, Script.D, Script.E)
+        .saveEntries(C, Script.D, Script.E);
+    assertUnordered(script, expected);
+  }
+
+  /** B syncs the uncommitted index 2. Its next recovery has a gap and no recorded end. */
+  @ParameterizedTest
+  @CsvSource({
+    "1,true,1,durable-entries-missing",
+    "2,true,1,INCONCLUSIVE",
+    "1,false,1,INCONCLUSIVE",
+    "0,false,1,INCONCLUSIVE",
+    "1,true,2,PASS",
+    "2,false,2,PASS"
+  })
+  void keepsPromisesAcrossAnInterruptedRecovery(
+      int missingCount, boolean crashRecorded, int recoveredIndex, String expected) {
+    Script script = Script.createCluster().proposeCommand(A).receiveEntries(A, B).syncLog(B);
+    script.crashNode(B).startNode(B).skipEvents(B, missingCount);
+    script.emitEvent(B, new Event.TimerFired());
+    if (crashRecorded) {
+      script.crashNode(B);
+    }
+    assertUnordered(script.startNode(B).recoverNode(B, recoveredIndex), expected);
+  }
+
+  @Test
+  void acceptsATruncationAfterAMissingRecovery() {
+    Script script = Script.createCluster().proposeCommand(A).syncLog(A).restartNode(A);
+    script
+        .electLeader(B, 2, C)
+        .deliverLeaderMessage(B, A, Message.Kind.HEARTBEAT, 0)
+        .truncateLog(A, 2)
+        .restartNode(A);
+    TraceAssertions.assertOutcome(script, TraceAssertions.PASS);
+    script.records.removeIf(
+        record -> record.incarnation() == 2 && record.event() instanceof Event.Recovered);
+    assertUnordered(script, TraceAssertions.PASS);
+  }
+
   @Test
   void acceptsAnInstallOfOneEvent() {
     Script script = Script.createCluster().proposeCommand(A).saveEntries(A, C);

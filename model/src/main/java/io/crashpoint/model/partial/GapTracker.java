@@ -37,16 +37,24 @@ public final class GapTracker {
     forgetState(model, node);
   }
 
-  /** Handles the one missing event of a serving node that follows {@code node.sequence}. */
+  /** Handles the one missing event that follows {@code node.sequence}. */
   public static void skipEvent(Model model, NodeState node) {
-    SingleGapRules.skipEvent(model, node);
+    if (node.phase == NodeState.Phase.SERVING) {
+      SingleGapRules.skipEvent(model, node);
+      return;
+    }
+    boolean recovering = node.phase == NodeState.Phase.RECOVERING;
+    skipEvents(model, node);
+    node.gap.onlyRecoveryMayBeHidden = recovering;
   }
 
   /** Makes unknown the log, votes, voters and applied index, which missing events may change. */
   static void forgetState(Model model, NodeState node) {
     model.complete = false;
+    node.gap.onlyRecoveryMayBeHidden = false;
     if (node.phase == NodeState.Phase.RECOVERING) {
       node.phase = NodeState.Phase.UNKNOWN;
+      HiddenTruncationRules.recordGap(node);
       Promises promises = new Promises(node.promises);
       promises.requestedVotes = null;
       node.gap.boundsBeforeGap = new GapState.Bounds(promises, node.log.tip);
@@ -81,6 +89,12 @@ public final class GapTracker {
 
   /** Starts an incarnation whose disk has {@code origin}. */
   public static void startIncarnation(Model model, NodeState node, Event.DiskOrigin origin) {
+    GapState.Bounds bounds = node.gap.boundsBeforeGap;
+    if (bounds != null && node.gap.onlyRecoveryMayBeHidden) {
+      // One event cannot both end a recovery and truncate the log.
+      node.promises.owed = bounds.promises().owed;
+      node.promises.acknowledged = bounds.promises().acknowledged;
+    }
     DiskOriginRules.recordStart(model, node, origin);
     LifecycleRules.startIncarnation(model, node, origin);
     if (origin == Event.DiskOrigin.UNKNOWN && node.incarnation > 1) {
@@ -122,7 +136,7 @@ public final class GapTracker {
       RecoveredState state = recovered.state();
       VoteOriginCheck.recordRecovered(model, node, new Vote(state.term(), state.votedFor()));
     } else if (node.phase != NodeState.Phase.SERVING) {
-      return;
+      node.gap.onlyRecoveryMayBeHidden &= !(event instanceof Event.Claim);
     } else if (event instanceof Event.MessageSent && node.configuration == null) {
       // A missing event that only claimed another configuration would make this message illegal.
       node.configuration = node.gap.verifiedConfiguration;

@@ -20,7 +20,7 @@ import java.util.Objects;
 final class HiddenTruncationRules {
   private HiddenTruncationRules() {}
 
-  /** Runs before a gap of a serving node weakens its promises. */
+  /** Runs before a gap weakens the promises of {@code node}. */
   static void recordGap(NodeState node) {
     if (node.log.tip != null) {
       node.gap.owedBeforeGap = node.promises.owed;

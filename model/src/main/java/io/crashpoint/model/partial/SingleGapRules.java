@@ -1,5 +1,6 @@
 package io.crashpoint.model.partial;
 
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.CommitRules;
@@ -45,6 +46,7 @@ final class SingleGapRules {
     Vote vote = node.vote.durable;
 
     node.gap.onlyGapMayBeNotice = !node.gap.seen;
+    node.gap.addedHistory = node.gap.seen ? null : model.history.root;
     node.gap.captures.recordSingleGap(node.apply);
     GapTracker.forgetState(model, node);
     node.gap.verifiedConfiguration = verified;
@@ -65,12 +67,44 @@ final class SingleGapRules {
   static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
     node.gap.onlyGapMayBeNotice = false;
     SingleGap gap = node.gap.singleGap;
-    if (gap != null && gap.leadership() != null && node.log.tip == null) {
-      Entry entry = model.findEntry(event.index(), event.term());
-      if (entry != null && entry.isPrefixOf(gap.tip())) {
-        node.promises.raiseOwed(entry);
-      }
+    Entry entry = gap == null ? null : model.findEntry(event.index(), event.term());
+    if (gap == null || entry == null) {
+      return;
     }
+    checkHeldEntry(model, node, gap, entry);
+    if (gap.leadership() != null && node.log.tip == null && entry.isPrefixOf(gap.tip())) {
+      node.promises.raiseOwed(entry);
+    }
+  }
+
+  /**
+   * The missing event added each {@code entry} that the node holds and lacked before. One event
+   * adds one history: the next entry of the log, or a snapshot, which must be saved.
+   */
+  private static void checkHeldEntry(Model model, NodeState node, SingleGap gap, Entry entry) {
+    Entry added = node.gap.addedHistory;
+    if (added == null || !isNewEntry(node, gap, entry)) {
+      return;
+    }
+    if (entry.conflictsWith(added)) {
+      model.rejectEvent(
+          node,
+          Rule.LOG_MISMATCH,
+          "two-histories-in-one-event",
+          "holds %s and %s, which conflict, but it lacked both before its only missing event"
+              .formatted(added, entry));
+    }
+    if (entry.index != gap.tip().index + 1 || gap.tip().isMissingFrom(entry)) {
+      CommitRules.markSaved(model, node, entry);
+    }
+    node.gap.addedHistory = entry.index > added.index ? entry : added;
+  }
+
+  /** Assumes that no unexpired gap precedes {@code gap}. */
+  private static boolean isNewEntry(NodeState node, SingleGap gap, Entry entry) {
+    return entry.isMissingFrom(gap.tip())
+        && entry.term.number >= node.gap.expiredHorizon.term.number
+        && node.log.heldHistories.stream().allMatch(entry::isMissingFrom);
   }
 
   /**
@@ -80,10 +114,7 @@ final class SingleGapRules {
   static void checkAcknowledgement(Model model, NodeState node, Event.MessageSent sent) {
     SingleGap gap = node.gap.singleGap;
     Message message = sent.message();
-    if (gap == null
-        || !node.gap.onlyGapMayBeNotice
-        || !AcknowledgementRules.isAcknowledgement(message)
-        || message.index() <= 0) {
+    if (gap == null || !AcknowledgementRules.isAcknowledgement(message) || message.index() <= 0) {
       return;
     }
     Term term = model.history.getTerm(message.term());
@@ -91,10 +122,11 @@ final class SingleGapRules {
         term.leader == sent.receiver() && term.leader != NodeSet.NO_NODE
             ? AcknowledgementRules.findAcknowledged(model, term, message)
             : null;
-    if (entry != null
-        && entry.isMissingFrom(gap.tip())
-        && entry.term.number >= node.gap.expiredHorizon.term.number
-        && node.log.heldHistories.stream().allMatch(entry::isMissingFrom)) {
+    if (entry == null) {
+      return;
+    }
+    checkHeldEntry(model, node, gap, entry);
+    if (node.gap.onlyGapMayBeNotice && isNewEntry(node, gap, entry)) {
       CommitRules.markSaved(model, node, entry);
     }
   }
@@ -110,10 +142,14 @@ final class SingleGapRules {
   /** If the log grew by the parent of an appended entry unobserved, the missing event added it. */
   static void recordAppend(Model model, NodeState node, Event.EntryAppended event) {
     SingleGap gap = node.gap.singleGap;
-    if (gap != null && event.entry().index() == gap.tip().index + 2) {
-      Entry parent = model.findEntry(event.entry().index() - 1, event.previousTerm());
-      model.history.hiddenAppendsByPosition.put(
-          getPosition(node, gap.sequence()), Objects.requireNonNull(parent));
+    if (gap == null) {
+      return;
+    }
+    Entry parent =
+        Objects.requireNonNull(model.findEntry(event.entry().index() - 1, event.previousTerm()));
+    checkHeldEntry(model, node, gap, parent);
+    if (parent.index == gap.tip().index + 1) {
+      model.history.hiddenAppendsByPosition.put(getPosition(node, gap.sequence()), parent);
     }
     node.gap.singleGap = null;
   }

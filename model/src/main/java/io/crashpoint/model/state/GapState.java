@@ -56,11 +56,21 @@ public final class GapState {
   /** Whether no notice follows {@link #singleGap}, and no unexpired gap precedes it. */
   public boolean onlyGapMayBeNotice;
 
+  /**
+   * A prefix of the history that {@link #singleGap} added; null if an unexpired gap precedes it.
+   */
+  public @Nullable Entry addedHistory;
+
   /** The only missing event since the durable vote was known, until the next one is observed. */
   public @Nullable VoteGap voteGap;
 
   /** The bounds before a gap in a recovery; they hold again if that recovery's end is observed. */
   public @Nullable Bounds boundsBeforeGap;
+
+  /**
+   * Whether only one event is missing since {@link #boundsBeforeGap} was set, and no claim follows.
+   */
+  public boolean onlyRecoveryMayBeHidden;
 
   /** The action that implied the end of this incarnation's recovery, which a gap may hide. */
   public @Nullable String actionImplyingRecovery;

@@ -155,7 +155,7 @@ public final class TraceValidator implements EventSink {
     }
     if (sequence != node.sequence + 1) {
       GapTracker.countMissingEvents(node, sequence - node.sequence - 1);
-      if (node.phase == NodeState.Phase.SERVING && sequence == node.sequence + 2) {
+      if (sequence == node.sequence + 2) {
         skipOneEvent(node);
       } else {
         GapTracker.skipEvents(model, node);
