@@ -57,6 +57,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable CompletableFuture<Void> permit;
   private @Nullable Future<?> timer;
   private @Nullable Future<?> progressTimer;
+  private @Nullable Future<?> responseWrite;
 
   HttpConnection(
       Function<ApiRequest, CompletableFuture<ApiResponse>> api,
@@ -212,9 +213,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 }));
   }
 
-  /** Takes the permit from a stalled request once another request waits for one. */
+  /** Takes the permit from a stalled request or response once another request waits for one. */
   private void scheduleProgressCheck(ChannelHandlerContext context) {
     long requiredBytes = countRequestBytes() + MIN_PROGRESS_BYTES;
+    Future<?> earlierWrite = responseWrite;
     Runnable check =
         () -> {
           if (state == State.READING
@@ -222,6 +224,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
               && limits.largeRequestPermits.hasWaiters()) {
             String message = "this large request stalled while others were waiting; retry";
             sendResponse(context, ApiResponse.createError(503, message), false);
+          } else if (earlierWrite != null
+              && !earlierWrite.isDone()
+              && limits.largeRequestPermits.hasWaiters()) {
+            context.close();
           } else {
             scheduleProgressCheck(context);
           }
@@ -243,10 +249,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (reader.getResponseProof() != null) {
       message.headers().set(LeaderForwarder.FORWARDED_HEADER, reader.getResponseProof());
     }
-    context
-        .writeAndFlush(message)
-        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-        .addListener(future -> runInState(context, State.RESPONDING, onWritten));
+    responseWrite =
+        context
+            .writeAndFlush(message)
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+            .addListener(future -> runInState(context, State.RESPONDING, onWritten));
   }
 
   private void finishRequest(ChannelHandlerContext context) {

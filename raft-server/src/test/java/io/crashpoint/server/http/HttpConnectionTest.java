@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.launcher.AccessToken;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -169,6 +171,35 @@ class HttpConnectionTest {
     channel.runPendingTasks();
 
     assertThat(readStatuses(channel)).containsExactly(503);
+    assertThat(readStatuses(waiting)).containsExactly(200);
+  }
+
+  @Test
+  void unreadResponseLosesPermitOnlyWhileAnotherRequestWaits() {
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    String request = formatRequest("/" + "a".repeat(5000), "", "x");
+    sendText(channel, request.substring(0, 500));
+    sendText(channel, request.substring(500));
+    for (int count = 0; count < 3; count++) {
+      channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      assertThat(readStatuses(channel)).isEmpty();
+    }
+    assertThat(channel.isOpen()).isTrue();
+    EmbeddedChannel waiting = createChannel();
+    sendText(waiting, request.substring(0, 500));
+    sendText(waiting, request.substring(500));
+    assertThat(readStatuses(waiting)).isEmpty();
+
+    channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+
+    assertThat(channel.isOpen()).isFalse();
     assertThat(readStatuses(waiting)).containsExactly(200);
   }
 
