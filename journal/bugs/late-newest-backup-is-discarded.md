@@ -20,3 +20,4 @@ Once they have acknowledged a write, either history lacks one. A longer wait onl
 Waiting for all known voters would defeat the option, and still miss a voter that was added after the older backups.
 
 The [earlier fix](full-restore-discards-newest-backup.md) covers a newest backup that is running, so the manual says to start it first.
+The same argument holds if that node is paused or cut off during the election.

@@ -184,6 +184,7 @@ final class ServerCommand implements Callable<Integer> {
         1,
         1,
         TimeUnit.SECONDS);
+    node.reportPortBound();
     LoggerFactory.getLogger(ServerCommand.class)
         .info("node {} listens at {}", NodeNames.formatName(nodeId), address.formatUrl());
     return node;

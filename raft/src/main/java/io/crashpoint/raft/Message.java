@@ -30,7 +30,8 @@ public record Message(
    * Asks for a vote.
    *
    * @param leadershipTransfer whether the leader ordered this election, so voters that still hear
-   *     from it take part
+   *     from it take part. With {@code preVote}, the request only announces the log of a node that
+   *     knows no leader since a trusted start, and needs no response
    * @param voterPair whether the receiver is in a voter set of two, in which a lost node votes
    */
   public record VoteRequest(

@@ -24,7 +24,6 @@ class AbandonedBranchTest {
 
   @TempDir Path directory;
   private TestCluster cluster;
-  private int electionWaitMillis;
 
   @BeforeEach
   void createFirstBackup() throws IOException {
@@ -58,8 +57,6 @@ class AbandonedBranchTest {
   /** Expected failure (fast-clock-disables-restore-order): the abandoned "x" replaces "b". */
   @Test
   void laterRestoreOutranksEarlierRestoreAfterFastClock() throws IOException {
-    // Trusted candidates can depose each other, which fails a pending write.
-    electionWaitMillis = 1000;
     cluster.wallClockOffsetMillis = 86_400_000;
     restoreGroup();
     cluster.awaitLeader();
@@ -182,9 +179,8 @@ class AbandonedBranchTest {
     for (int nodeId : VOTERS) {
       restoreNode(nodeId, "first", StartMode.TRUSTED);
     }
-    if (electionWaitMillis > 0) {
-      cluster.runFor(electionWaitMillis);
-    }
+    // Trusted candidates can depose each other, which fails a pending write.
+    cluster.runFor(1000);
     VOTERS.forEach(cluster::waitUntilConfirmed);
   }
 

@@ -114,11 +114,48 @@ class RestoredMajorityTest {
     }
   }
 
+  @Test
+  void newestRunningBackupWinsIfItsDiskIsSlow() throws IOException {
+    try (TestCluster cluster = restoreSuccessiveBackups(3)) {
+      TestCluster.Member newest = cluster.startNode(C, StartMode.TRUSTED);
+      cluster.waitUntilConfirmed(C);
+      newest.logDelayMillis = 500;
+      cluster.runFor(50);
+      MAJORITY.forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+
+      assertThat(cluster.awaitLeader()).isEqualTo(C);
+      newest.logDelayMillis = 0;
+      cluster.awaitText(A, "abbb");
+    }
+  }
+
+  /** The three older backups are the larger quorum of four voters. */
+  @Test
+  void newestRunningBackupWinsAfterRestartBeforeElection() throws IOException {
+    int newestId = 3;
+    List<Integer> voters = List.of(newestId, A, B, C);
+    try (TestCluster cluster = restoreSuccessiveBackups(voters.size())) {
+      voters.forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+      voters.forEach(cluster::waitUntilConfirmed);
+      voters.forEach(cluster::stopNode);
+      cluster.runFor(10);
+      cluster.setMessageFilter(
+          message ->
+              message.senderId() != newestId || !(message.body() instanceof Message.VoteRequest));
+      voters.forEach(cluster::startNode);
+      cluster.runFor(1000);
+      cluster.setMessageFilter(message -> true);
+
+      assertThat(cluster.awaitLeader()).isEqualTo(newestId);
+      cluster.awaitText(A, "abbbb");
+    }
+  }
+
   /** The older backups do not know the newest, and are a quorum of their own voters. */
   @ParameterizedTest
-  @CsvSource({"1, 3", "2, 3", "3, 4", "3, 5"})
-  void newestRunningBackupWinsIfItsNodeWasAddedLater(int initialCount, int voterCount)
-      throws IOException {
+  @CsvSource({"1, 3, 0", "2, 3, 0", "3, 4, 0", "3, 5, 0", "1, 3, 185"})
+  void newestRunningBackupWinsIfItsNodeWasAddedLater(
+      int initialCount, int voterCount, int connectDelayMillis) throws IOException {
     try (TestCluster cluster =
         TestCluster.startServing(directory, TestCluster.SETTINGS, initialCount, voterCount)) {
       int newestId = voterCount - 1;
@@ -142,6 +179,11 @@ class RestoredMajorityTest {
           TestFiles.deleteTree(cluster.getDirectory(nodeId));
           TestFiles.copyTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
           cluster.startNode(nodeId, StartMode.TRUSTED);
+        }
+        if (connectDelayMillis > 0) {
+          cluster.setIsolated(newestId, true);
+          cluster.runFor(connectDelayMillis);
+          cluster.setIsolated(newestId, false);
         }
 
         assertThat(cluster.awaitLeader()).isEqualTo(newestId);

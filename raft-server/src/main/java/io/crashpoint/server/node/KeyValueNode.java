@@ -34,6 +34,7 @@ public final class KeyValueNode {
 
   private final Semaphore messageCapacity;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
+  private final Semaphore portBound = new Semaphore(0);
   private final TraceRecorder recorder;
   private final ProtocolExecutor protocolExecutor;
   private final KeyValueStore store;
@@ -53,6 +54,10 @@ public final class KeyValueNode {
       PeerSender sender) {
     this.recorder = recorder;
     protocolExecutor = new SerialExecutor("protocol", failure::complete);
+    if (startMode == StartMode.TRUSTED) {
+      // The wait for a newer backup must not run out before that node can connect.
+      protocolExecutor.execute(portBound::acquireUninterruptibly);
+    }
     this.limits = limits;
     transferInterval =
         Duration.ofMillis(TRANSFER_ELECTION_TIMEOUTS * settings.electionTimeoutMillis());
@@ -85,6 +90,11 @@ public final class KeyValueNode {
             store,
             new StorageLoggingListener(
                 new RecordingObserver(recorder, failure), store.getStateMachine(), copyDetector));
+  }
+
+  /** Lets a trusted start proceed. */
+  public void reportPortBound() {
+    portBound.release();
   }
 
   public RaftNode getRaftNode() {
