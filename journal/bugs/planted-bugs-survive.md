@@ -2,27 +2,48 @@
 
 - State: open
 - Found by: [experiments with mutants](../missing-kinds.md#a-third-set)
-- Test: `MissedBugsIT.reportsTriggeredMutant`, for the first row only
+- Test: `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open
 
 ## Symptom
 
-| Planted bug | What is known |
-|---|---|
-| A snapshot request is acknowledged early | Kept as `mutants/kinds/snapshot-request-acknowledged-early.patch` |
-| A stop leaves files open | The process exits after a stop, and no rule counts its descriptors then |
-| A request makes a voter a learner | `change_learners` never names a voter |
-| A failed listing is taken as empty | Probably harmless in this library |
-| Damage to the last batch of an older segment is accepted | Not investigated |
-| A defect with over 1,024 held messages | Not investigated |
+Six planted bugs passed a default campaign of 110 seconds. Three still pass, two are found, and one is harmless.
 
-Only the first has a patch. Campaigns also [missed](../race-parts.md) `guards/catch-up-makes-old-disk-only-voter`, which fails a test of
-the library. 175 of 781 [mechanical mutants](../mutation-testing.md) survived release 0.1.0.
+Campaigns also [missed](../race-parts.md) `guards/catch-up-makes-old-disk-only-voter`, which fails a test of
+the library. 175 of 781 [mechanical mutants](../mutation-testing.md) survived release 0.1.0. Neither was repeated on release 0.4.0.
 
 ## Cause
 
-For the first, `reportRequest` requires only that a request completes, and no claim states what its success promises. The table has
-the other known causes.
+Each has its own, below. Only the first had a patch, so the others were written again and may differ from the originals.
 
 ## Fix
 
-None; the test is expected to fail. The first three need a new claim, rule or step. None of these campaigns was repeated on release 0.4.0.
+**A snapshot request is acknowledged early: fixed.** The adapter reported only that the request completes. Its success promises that the
+entries committed at the request are durable. The bundled library's adapter now reports that as `log_durable`, unless a snapshot's notice covers them.
+The default campaign gives `durable-entry-lost` after 20, 1 and 7 runs, with the seeds 11 to 13. The good library never caused the
+claim in 8,000 runs. The test is `MissedBugsIT.reportsSnapshotRequestThatSucceedsBeforeItsEntriesAreDurable`. The other adapters are unchanged.
+
+**A failed listing is taken as empty: found.** The guess that it is harmless was wrong. With `StorageFiles.listFiles` returning an empty list
+after an exception, the unchanged campaign gave `cannot-restart` after 6,277 runs, with one seed.
+
+**Damage to the last batch of an older segment is accepted: harmless.** Without that check in `HistoryRecovery`, the next segment's base index
+does not match, and recovery stops with another message. 8,782 runs passed.
+
+**A stop leaves files open: open.** The patch is `kinds/stop-leaves-files-open`, and fails `DirectoryLockTest`. An attempt reported each descriptor
+that is open after a clean stop as `resource-leak`. It found the mutant, but also rejected MicroRaft, jgroups-raft and SOFAJRaft at a plain stop.
+The process exits then, so `stopNode` does not promise closed files. The check needs a new capability, and was removed.
+
+**A request makes a voter a learner: open.** It fails `ClusterTest.learnerReceivesCommandsAndCountsInNoQuorum`. In an attempt,
+`change_learners` also called `addLearner` for a voter. A script still passed: a demotion through a joint configuration is safe, and `addLearner`
+need not refuse it. A campaign stalled in 8 of 1,000 runs, against none on the good library; those stalls were not investigated.
+The attempt was removed, because it changes the trace of every stored scenario with that step.
+
+**A defect with over 1,024 held messages: open.** The patch is `kinds/held-message-overflow-sent`. The rules suffice: this script gives
+`acknowledged-before-durable`, and passes on the good library.
+
+```yaml
+scenario_seed: 1
+clock: {heartbeat_interval: 1ms}
+steps: [{elect: A}, {write: 3}, {wait: 1s}, {stall_disk: {nodes: C, duration: 20s}}, {elect: B}, {wait: 10s}]
+```
+
+The default campaign passed 7,843 runs. At its heartbeat interval, 1,024 responses to heartbeats need one write of the term to stall for 51 seconds.

@@ -61,11 +61,8 @@ class MissedBugsIT {
             """),
         new Case(
             "planted-bugs-survive",
-            "kinds/snapshot-request-acknowledged-early",
-            """
-            steps: [{elect: A}, {write: 3}, {catch_up: B}, {wait: 1s}, {crash: {nodes: B, at_call: 1}},
-              {snapshot: {nodes: B, wait: false}}, {wait: 1s}]
-            """));
+            "kinds/stop-leaves-files-open",
+            "steps: [{elect: A}, {write: 3}, {stop: B}]"));
   }
 
   @ParameterizedTest
@@ -78,6 +75,23 @@ class MissedBugsIT {
 
     expectFailure(
         testCase.bugName(), "VIOLATION", () -> assertThat(verdict).isEqualTo(Verdict.VIOLATION));
+  }
+
+  @Test
+  void reportsSnapshotRequestThatSucceedsBeforeItsEntriesAreDurable() {
+    String script =
+        """
+        scenario_seed: 1,
+        steps: [{elect: A}, {write: 3}, {wait: 1s}, {stall_disk: {nodes: C, duration: 20s}}, {write: 3},
+          {wait: 200ms}, {snapshot: {nodes: C, wait: false}}, {wait: 100ms}, {crash: C}]
+        """;
+    assertThat(runScript(script).verdict()).isEqualTo(Verdict.PASS);
+
+    RunOutcome outcome =
+        runScript(script, Launcher.buildMutant("kinds/snapshot-request-acknowledged-early"));
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.violation().message()).contains("but it had reported index");
   }
 
   @Test

@@ -15,14 +15,32 @@ public class ObservingListener implements RaftListener {
   private final NodeObserver observer;
   private final KeyValueStateMachine stateMachine;
   private boolean leading;
+  private long commitIndex;
+  private long commitTerm;
+  private long snapshotIndex;
 
   public ObservingListener(NodeObserver observer, KeyValueStateMachine stateMachine) {
     this.observer = observer;
     this.stateMachine = stateMachine;
   }
 
+  /**
+   * Returns what reports the success of a snapshot request that is made now. That success promises
+   * that the committed entries are durable, which a snapshot's notice has normally claimed already.
+   */
+  Runnable createSnapshotCallback() {
+    Event.LogDurable claim = new Event.LogDurable(commitIndex, commitTerm);
+    return () -> {
+      if (snapshotIndex < claim.index()) {
+        observer.reportClaim(claim);
+      }
+    };
+  }
+
   @Override
   public void onRecoveryFinished(RecoveredState state) {
+    SnapshotMetadata snapshot = state.snapshot();
+    snapshotIndex = snapshot == null ? 0 : snapshot.index();
     observer.reportRecovered(TraceConversions.convertState(state, stateMachine.getDigest()));
   }
 
@@ -59,6 +77,8 @@ public class ObservingListener implements RaftListener {
 
   @Override
   public void onCommitAdvanced(long index, long term) {
+    commitIndex = index;
+    commitTerm = term;
     observer.reportClaim(new Event.Committed(index));
   }
 
@@ -70,6 +90,7 @@ public class ObservingListener implements RaftListener {
 
   @Override
   public void onSnapshotSaved(SnapshotMetadata metadata) {
+    snapshotIndex = Math.max(snapshotIndex, metadata.index());
     observer.reportClaim(new Event.SnapshotSaved(TraceConversions.convertMetadata(metadata)));
   }
 
@@ -80,6 +101,7 @@ public class ObservingListener implements RaftListener {
 
   @Override
   public void onInstallFinished(SnapshotMetadata metadata) {
+    snapshotIndex = Math.max(snapshotIndex, metadata.index());
     observer.reportClaim(
         new Event.InstallFinished(TraceConversions.convertMetadata(metadata), metadata.index()));
   }

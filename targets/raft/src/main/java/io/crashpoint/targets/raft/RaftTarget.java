@@ -167,6 +167,7 @@ public final class RaftTarget implements Target {
   public TargetNode startNode(NodeEnvironment environment) {
     KeyValueStateMachine stateMachine = environment.getStateMachine();
     environment.getObserver().reportQuorumEligibility(false);
+    ObservingListener listener = new ObservingListener(environment.getObserver(), stateMachine);
     return new RaftTargetNode(
         RaftNode.startNode(
             environment.getNodeId(),
@@ -174,7 +175,8 @@ public final class RaftTarget implements Target {
             createSettings(environment.getSettings()),
             createEnvironment(environment),
             new KeyValueAdapter(stateMachine),
-            new ObservingListener(environment.getObserver(), stateMachine)),
+            listener),
+        listener,
         environment.getObserver());
   }
 

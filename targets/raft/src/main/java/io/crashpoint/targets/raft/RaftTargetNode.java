@@ -16,9 +16,11 @@ final class RaftTargetNode implements TargetNode {
   private static final byte[] EMPTY_QUERY = new byte[0];
 
   private final RaftNode node;
+  private final ObservingListener raftListener;
   private final NodeObserver observer;
 
-  RaftTargetNode(RaftNode node, NodeObserver observer) {
+  RaftTargetNode(RaftNode node, ObservingListener raftListener, NodeObserver observer) {
+    this.raftListener = raftListener;
     this.observer = observer;
     this.node = node;
   }
@@ -104,7 +106,15 @@ final class RaftTargetNode implements TargetNode {
 
   @Override
   public void requestSnapshot() {
-    observer.reportRequest("takeSnapshot", node.takeSnapshot());
+    Runnable onSuccess = raftListener.createSnapshotCallback();
+    reportRequest(
+        "takeSnapshot",
+        node.takeSnapshot(),
+        (metadata, failure) -> {
+          if (failure == null) {
+            onSuccess.run();
+          }
+        });
   }
 
   @Override
