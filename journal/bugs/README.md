@@ -22,7 +22,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
-| [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the first row only |
+| [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
@@ -211,8 +211,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
 | [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | `StoreRestoreCheck.repeatsInterruptedFirstStart` |
-| [A member that crashed while Patroni deleted its directory never started again](interrupted-removal-blocks-election.md) | fixed | `StoreCloneCheck.rejectsDirectoryWhoseRemovalWasInterrupted` |
 | [A gap in an interrupted recovery excused the loss of uncommitted entries](interrupted-recovery-excuses-lost-entries.md) | fixed | `SingleGapTest.keepsPromisesAcrossAnInterruptedRecovery` |
+| [A member that crashed while Patroni deleted its directory never started again](interrupted-removal-blocks-election.md) | fixed | `StoreCloneCheck.rejectsDirectoryWhoseRemovalWasInterrupted` |
 | [A power loss during a rewind stopped the store](interrupted-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopDuringRewind`, `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` |
 | [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | `StoreFailoverCheck.keepsFormerPrimaryLogUntilThirdMemberHasIt` |
 | [An interrupted voter change leaves a learner](interrupted-voter-change-leaves-learner.md) | fixed | `InterruptedVoterChangeIT`, `LearnerRemoverTest` |
