@@ -70,6 +70,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A bug of the earlier build caught any canary](canary-caught-by-earlier-build.md) | fixed | `CanaryIT.ignoresMutedFindingsAndTheBugsOfAnEarlierBuild` |
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | fixed | `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks` |
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
+| [Every handler called an overriding `getCause`](catch-calls-overridden-get-cause.md) | fixed | `CaughtExceptionTest.handlerCallsNoOverrideOfGetCause` |
 | [A library without threads could hide an `OutOfMemoryError`](caught-out-of-memory-passes-without-threads.md) | fixed | `SimulationTest.caughtOutOfMemoryErrorEndsRunOfTargetWithoutThreads` |
 | [A handled stack overflow in a thread with a stack of 2 MiB is an escape](caught-stack-overflow-is-escape.md) | fixed | `RealJvmComparisonTest.returnsResultOfRareCall`, with `catchStackOverflow` |
 | [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
@@ -169,6 +170,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
 | [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
 | [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`, `newestRunningBackupWinsIfItsNodeWasAddedLater` |
+| [A future of the JDK hid an `OutOfMemoryError`](future-hides-out-of-memory.md) | fixed | `CaughtExceptionTest.reportsOutOfMemoryErrorThatFutureCatches` |
 | [A gap before the first entry turned off the quorum rule for a term](gap-before-first-entry-disables-quorum.md) | fixed | `SingleGapTest.checksQuorumsAfterAGapBeforeTheFirstEntry` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.runtime.UnsupportedCalls;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -8,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
 
@@ -29,6 +32,7 @@ final class HandlerRewriter extends ClassVisitor {
     return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
       @Override
       public void visitEnd() {
+        addOutOfMemoryHandler(this);
         // A call in the handler of a synchronized block would keep the JIT from compiling it.
         for (AbstractInsnNode start :
             listHandlerStarts(
@@ -42,6 +46,31 @@ final class HandlerRewriter extends ClassVisitor {
         accept(next);
       }
     };
+  }
+
+  /**
+   * Makes {@code method} catch and rethrow an {@link OutOfMemoryError}, because its caller may be a
+   * future of the JDK, whose handlers are not rewritten.
+   */
+  private static void addOutOfMemoryHandler(MethodNode method) {
+    if (method.name.startsWith("<")
+        || Arrays.stream(method.instructions.toArray()).noneMatch(HandlerRewriter::mayAllocate)) {
+      return;
+    }
+    String type = Type.getInternalName(OutOfMemoryError.class);
+    LabelNode start = new LabelNode();
+    LabelNode handler = new LabelNode();
+    method.instructions.insert(start);
+    method.instructions.add(handler);
+    method.visitFrame(Opcodes.F_NEW, 0, new Object[0], 1, new Object[] {type});
+    method.visitInsn(Opcodes.ATHROW);
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, type));
+  }
+
+  private static boolean mayAllocate(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    return (opcode >= Opcodes.INVOKEVIRTUAL && opcode <= Opcodes.ANEWARRAY)
+        || opcode == Opcodes.MULTIANEWARRAY;
   }
 
   /** Returns the first instruction of each handler of {@code blocks}. */
