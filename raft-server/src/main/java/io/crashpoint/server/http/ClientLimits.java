@@ -16,6 +16,9 @@ public final class ClientLimits {
   /** Fits a percent-encoded key and expected value of the largest size. */
   static final int MAX_REQUEST_LINE_BYTES = 4 * MAX_VALUE_BYTES;
 
+  /** A decoded header takes far more memory than its bytes. */
+  static final int MAX_HEADER_COUNT = 100;
+
   static final int MAX_REQUEST_BYTES = MAX_REQUEST_LINE_BYTES + MAX_VALUE_BYTES;
 
   final AsyncSemaphore largeRequestPermits;

@@ -59,6 +59,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> progressTimer;
   private @Nullable Future<?> responseWrite;
 
+  /** A request counts in {@link #limits} until this completes, even if its client disconnects. */
+  private CompletableFuture<?> apiCall = CompletableFuture.completedFuture(null);
+
   HttpConnection(
       Function<ApiRequest, CompletableFuture<ApiResponse>> api,
       RequestAuthenticator authenticator,
@@ -90,7 +93,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     context.pipeline().addFirst(new HttpResponseEncoder());
     Runnable evictAction = () -> context.executor().execute(() -> evictConnection(context));
     if (limits.addConnection(this, evictAction)) {
-      context.channel().closeFuture().addListener(future -> limits.removeConnection(this));
+      context
+          .channel()
+          .closeFuture()
+          .addListener(future -> apiCall.thenRun(() -> limits.removeConnection(this)));
       onAdmitted.run();
       restartTimer(context, IDLE_TIMEOUT_SECONDS);
     } else {
@@ -180,13 +186,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (reader.isComplete()) {
       state = State.RESPONDING;
       cancelTimer();
-      api.apply(reader.createRequest())
-          .thenAccept(
-              response ->
-                  runInState(
-                      context,
-                      State.RESPONDING,
-                      () -> sendResponse(context, response, reader.allowsNextRequest())));
+      CompletableFuture<ApiResponse> call = api.apply(reader.createRequest());
+      apiCall = call;
+      call.thenAccept(
+          response ->
+              runInState(
+                  context,
+                  State.RESPONDING,
+                  () -> sendResponse(context, response, reader.allowsNextRequest())));
     } else {
       if (reader.takeContinueExpectation()) {
         context.writeAndFlush(
@@ -324,7 +331,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void releaseRequest() {
     reader = new RequestReader(authenticator);
     if (permit != null) {
-      limits.largeRequestPermits.releasePermit(permit);
+      CompletableFuture<Void> heldPermit = permit;
+      apiCall.thenRun(() -> limits.largeRequestPermits.releasePermit(heldPermit));
       permit = null;
     }
     if (progressTimer != null) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -19,6 +20,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -188,7 +190,22 @@ final class RequestReader {
 
   private static final class Decoder extends HttpRequestDecoder {
     Decoder() {
-      super(new HttpDecoderConfig().setMaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES));
+      super(
+          new HttpDecoderConfig()
+              .setMaxInitialLineLength(ClientLimits.MAX_REQUEST_LINE_BYTES)
+              .setHeadersFactory(limitHeaderCount(DefaultHttpHeadersFactory.headersFactory()))
+              .setTrailersFactory(limitHeaderCount(DefaultHttpHeadersFactory.trailersFactory())));
+    }
+
+    private static DefaultHttpHeadersFactory limitHeaderCount(DefaultHttpHeadersFactory factory) {
+      AtomicInteger headerCount = new AtomicInteger();
+      return factory.withNameValidator(
+          name -> {
+            factory.getNameValidator().validateName(name);
+            if (headerCount.incrementAndGet() > ClientLimits.MAX_HEADER_COUNT) {
+              throw new DecoderException("more than " + ClientLimits.MAX_HEADER_COUNT + " headers");
+            }
+          });
     }
 
     List<Object> decodeParts(ChannelHandlerContext context, ByteBuf input) {

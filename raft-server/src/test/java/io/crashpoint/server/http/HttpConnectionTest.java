@@ -204,6 +204,44 @@ class HttpConnectionTest {
   }
 
   @Test
+  void abortedRequestKeepsPermitUntilItIsAnswered() {
+    String request = formatRequest("/" + "a".repeat(5000), "", "x");
+    sendText(channel, request.substring(0, 500));
+    sendText(channel, request.substring(500));
+    channel.finishAndReleaseAll();
+    EmbeddedChannel waiting = createChannel();
+    sendText(waiting, request.substring(0, 500));
+    sendText(waiting, request.substring(500));
+
+    assertThat(targets).hasSize(1);
+    assertThat(readStatuses(waiting)).containsExactly(200);
+  }
+
+  @Test
+  void abortedRequestCountsAsConnectionUntilItIsAnswered() {
+    String request = formatRequest("/a", "", "x");
+    for (int count = 0; count <= ClientLimits.MAX_CONNECTION_COUNT; count++) {
+      EmbeddedChannel client = createChannel();
+      sendText(client, request);
+      client.finishAndReleaseAll();
+    }
+    assertThat(targets).hasSize(ClientLimits.MAX_CONNECTION_COUNT);
+
+    apiReady.complete(null);
+    EmbeddedChannel client = createChannel();
+    sendText(client, request);
+    assertThat(readStatuses(client)).containsExactly(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"98, 200", "99, 400"})
+  void limitsHeaderCount(int extraHeaderCount, int expectedStatus) {
+    sendText(channel, formatRequest("/a", "a:b\r\n".repeat(98), "x"));
+    sendText(channel, formatRequest("/a", "a:b\r\n".repeat(extraHeaderCount), "x"));
+    assertThat(readStatuses(channel)).containsExactly(200, expectedStatus);
+  }
+
+  @Test
   void connectionLimitEvictsOnlyUnauthenticatedConnections() {
     String request = formatRequest("/a", "", "x");
     sendText(channel, "PUT /a");
