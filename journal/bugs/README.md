@@ -39,8 +39,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
+| [`validate` blames the server after an unannounced restore of its storage and its trace](volume-snapshot-with-trace-false-alarm.md) | open | `known-bugs/volume-snapshot-with-trace-false-alarm/repro` |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
+| [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
 | [The loss of an entry that was acknowledged after a gap passed](acknowledgement-after-gap-is-not-owed.md) | fixed | `HiddenQuorumTest.passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap` |
 | [An unanswered request passed on Ratis, Kafka and jgroups-raft](adapters-ignore-unanswered-requests.md) | fixed | `UnansweredRequestIT.reportsRequestThatNeverCompletes` |
 | [One client makes every node run out of heap at each start](all-nodes-exhaust-heap-before-507.md) | fixed | `MemoryLimitIT.refusesPutsWithoutSnapshotAndAfterRestart` |
@@ -262,6 +264,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Promises in a lost tail went unchecked after a node's first lost disk](lost-tail-unchecked-after-lost-disk.md) | fixed | `CausalPromiseTest.rejectsALostEntryOfALaterDisk`, `CausalPromiseTest.rejectsALostVoteOfALaterDisk` |
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
+| [Requests with many short headers exhausted the heap](many-short-headers-exhaust-heap.md) | fixed | `HttpConnectionTest.limitsHeaderCount` |
 | [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | fixed | `SchedulingTest.busyWaitNeedsFewIterations`, with `countMapPolls` |
 | [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [`check --attach` of a campaign of 0.2.0 writes no `summary.json`](migrated-attach-writes-no-summary.md) | fixed | `RegressionScriptsIT` |
