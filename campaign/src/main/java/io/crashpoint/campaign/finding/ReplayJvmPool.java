@@ -131,8 +131,14 @@ public final class ReplayJvmPool implements AutoCloseable {
             "-XX:-OmitStackTraceInFastThrow",
             "-XX:-UsePerfData"));
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
-        .filter(option -> option.startsWith("--add-opens="))
+        .filter(option -> option.matches("--add-(exports|opens)=.*|--enable-preview"))
+        .filter(option -> !command.contains(option))
         .forEach(command::add);
+    // --add-modules may also name a module of the module path, which the child lacks.
+    ModuleLayer.boot().modules().stream()
+        .map(Module::getName)
+        .filter(name -> name.startsWith("jdk.incubator."))
+        .forEach(name -> command.add("--add-modules=" + name));
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());
     String classArchive = System.getProperty("crashpoint.archive");
     if (classArchive != null) {
