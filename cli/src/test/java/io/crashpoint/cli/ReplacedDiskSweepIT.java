@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacedDiskSweepIT {
@@ -60,6 +61,34 @@ class ReplacedDiskSweepIT {
                 .assertStatus(3)
                 .output())
         .contains("node B alone cannot check its workload state");
+  }
+
+  /** The limit fails the start after the first crash, or after the second. */
+  @ParameterizedTest
+  @CsvSource({
+    "15ms, false, torn-tail-treated-as-fatal",
+    "38ms, true, unseen/torn-tail-repair-not-atomic"
+  })
+  void excusedStartFailureDoesNotJudgeTheDisk(String delay, boolean recovery, String mutant)
+      throws IOException {
+    Files.writeString(
+        directory.resolve("sweep.yaml"),
+        """
+        sweep: {nodes: B, phase: leader, recovery: %s}
+        disk: {model: torn}
+        steps: [{elect: A}, {write: 3}, {wait: 1s}, {transfer: B}, {wait: %s},
+          {limit_descriptors: {nodes: B, duration: 50ms}}, {wait: 40ms}, {lose_disk: B}]
+        """
+            .formatted(recovery, delay));
+    Launcher launcher = new Launcher(directory);
+
+    launcher.runCommand("check", "sweep.yaml").assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand("check", "sweep.yaml", "--library", Launcher.buildMutant(mutant))
+                .assertStatus(3)
+                .output())
+        .contains("node B alone does not recover correctly");
   }
 
   @Test
