@@ -22,6 +22,7 @@ profiles:
         - write: 20
       - snapshot: A
       - change_voters: [A, B, D]
+      - slow_down: {nodes: B, delay: 10ms, duration: 5s} # Heartbeats now arrive while B recovers.
       - &install-on-b
         - heal: B
         - catch_up: B

@@ -33,7 +33,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [A sweep misses a bug that needs another timing of the restart](sweep-depends-on-restart-timing.md) | open | `known-bugs/sweep-depends-on-restart-timing/repro` |
+| [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | open | `known-bugs/sweep-depends-on-restart-timing/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
@@ -116,6 +116,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
 | [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
 | [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVoterOrLearnerIsAbandoned` |
+| [The deciding case passed a library that serves during its recovery](deciding-case-passes-service-during-recovery.md) | fixed | `DecidingCaseIT.mutantIsCaughtWithAnotherTiming` |
 | [`DeclaredStore` lost flushed calls after a failed sync](declared-store-drops-flushed-calls.md) | fixed | `DeclaredStoreTest.keepsACallThatIsFlushedAfterAFailure` |
 | [Rewriting changed the default `serialVersionUID`](default-serial-version-hides-upgrade-bug.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
@@ -336,6 +337,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
+| [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.excusedStartFailureDoesNotJudgeTheDisk` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |
@@ -344,6 +346,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
 | [A finding passed on its own build in every command but a plain `replay`](replay-file-with-config-passes.md) | fixed | `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`, `CrashpointTest` |
 | [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
+| [With `--add-exports`, every finding was lost as "did not replay"](replay-jvm-lacks-add-exports.md) | fixed | `ReplayJvmOptionsIT` |
 | [A system property reached the search, but not the child JVM](replay-jvm-lacks-system-properties.md) | fixed | `CheckedInputsIT.aSystemPropertyReachesTheChildJvmAndThePrintedCommands`, `BaselineChainIT.aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun` |
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |

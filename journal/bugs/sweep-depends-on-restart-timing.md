@@ -1,4 +1,4 @@
-# A sweep misses a bug that needs another timing of the restart
+# A sweep misses a violation that needs another timing of the restart
 
 - State: open
 - Found by: [a comparison with a reference sweep](../sweep-skipping.md)
@@ -6,14 +6,16 @@
 
 ## Symptom
 
-The deciding case passes `serves-before-recovery-finishes` with the seed 8, and finds it with the seeds 1 to 7.
-With the seed 5 it lacks `incoherent-recovery`, which the reference sweep finds. With the seed 8, a reference of 1% of the second crashes finds nothing either.
+With the seed 5, the deciding case rejects `serves-before-recovery-finishes` for two rules. The reference sweep also finds `incoherent-recovery`,
+after two process kills in the profile `cut-after-joint`.
 
 ## Cause
 
-Not traced. The mutant needs a message during its recovery, and a sweep runs crashes with equal disks and promises at only one virtual time.
+That violation needs a message during the recovery from the second crash. A sweep runs crashes with equal disks and promises at only one
+virtual time, and decides most second crashes by a recovery alone, which receives no message.
 
 ## Fix
 
-[Two changes of the sweep](sweep-misses-other-restart-timings.md) failed on another mutant, which was then covered by a change of the scenario alone.
-Neither was tried on this one.
+[A slow recovery in the first profile](deciding-case-passes-service-during-recovery.md) ended the false pass of this mutant, but not this difference.
+[Two changes of the sweep](sweep-misses-other-restart-timings.md) failed on another mutant. A cluster run for every second crash would remove
+the difference, at about 270,000 runs instead of 4,100.

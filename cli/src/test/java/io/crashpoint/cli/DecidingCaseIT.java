@@ -64,6 +64,32 @@ class DecidingCaseIT {
         .isEqualTo("durable-entry-lost");
   }
 
+  /** With these seeds, only the script's own steps cause the race that each mutant needs. */
+  @ParameterizedTest
+  @CsvSource({
+    "overlap-truncated-then-rewritten, 2, durable-entry-lost",
+    "serves-before-recovery-finishes, 8, active-before-recovery"
+  })
+  void mutantIsCaughtWithAnotherTiming(String mutant, int seed, String rule) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher
+        .runCommand(
+            "check",
+            Launcher.DECIDING_CASE,
+            "--library",
+            Launcher.buildMutant(mutant),
+            "--seed",
+            seed,
+            "--fail-fast",
+            "--threads",
+            2,
+            "--output",
+            "out")
+        .assertStatus(1);
+
+    assertThat(launcher.readSummary("out").at("/findings/0/rule").asText()).isEqualTo(rule);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "snapshot-and-voters-saved-separately, wrong-recovered-voters, correct, incorrect",
