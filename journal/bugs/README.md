@@ -258,6 +258,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
 | [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [A correct library with a quota on its log got `no-progress`](log-quota-refusal-is-no-progress.md) | fixed | `MissedBugsIT.acceptsLeaderThatRefusesLargeCommandsUntilASnapshot` |
+| [A log quota that one snapshot request did not free got `no-progress`](log-quota-still-gets-no-progress.md) | fixed | `MissedBugsIT.acceptsQuotaThatCountsEntriesRetainedBehindASnapshot` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | fixed | `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun` |
@@ -266,6 +267,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Promises in a lost tail went unchecked after a node's first lost disk](lost-tail-unchecked-after-lost-disk.md) | fixed | `CausalPromiseTest.rejectsALostEntryOfALaterDisk`, `CausalPromiseTest.rejectsALostVoteOfALaterDisk` |
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
+| [`settle_under_load` blamed the bundled library at a low bandwidth](low-bandwidth-load-check-false-alarm.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
 | [Requests with many short headers exhausted the heap](many-short-headers-exhaust-heap.md) | fixed | `HttpConnectionTest.limitsHeaderCount` |
 | [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | fixed | `SchedulingTest.busyWaitNeedsFewIterations`, with `countMapPolls` |
 | [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
@@ -433,6 +435,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Idle coordinators used up PostgreSQL's connections while a standby was absent](standby-outage-exhausts-connections.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
 | [The Kubernetes startup probe could end a long migration](startup-probe-ends-migration.md) | fixed | none; `.ci/containers` validates the manifest |
 | [A clock reading in a static final field counted as a constant](static-clock-reading-shared.md) | fixed | `SchedulingTest.staticInitializerReadsClockOfItsNode`, `HostIndependenceTest.eachIncarnationDrawsItsOwnStaticUuid` |
+| [`check_steady_state` exhausted the heap at a low bandwidth](steady-state-at-low-bandwidth-exhausts-heap.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
 | [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
 | [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
 | [A large store was killed before it had saved its checksum](stop-timeout-skips-checksum.md) | fixed | `ProcessSupervisorTest.waitsForChildWithLongerStopTimeout` |

@@ -14,4 +14,4 @@ A leader refused a command that would take its retained log above 4 MiB. Its suc
 
 ## Fix
 
-The check asks the leader for a snapshot before it repeats the command. A quota that a snapshot does not free was not tested.
+The check asks the leader for a snapshot before it repeats the command. That was [not enough](log-quota-still-gets-no-progress.md).

@@ -143,6 +143,37 @@ class MissedBugsIT {
   }
 
   @Test
+  void acceptsQuotaThatCountsEntriesRetainedBehindASnapshot() {
+    String script =
+        """
+        scenario_seed: 2, library: {retained_entries: 40},
+        steps: [{elect: A}, {isolate: C}, {write: 60}, {write_sized: {bytes: 3MiB}}, {write: 3}, {snapshot: A},
+          {heal: C}, {catch_up: all}, {write_sized: {bytes: 3MiB, optional: true}}]
+        """;
+
+    assertThat(runScript(script, Launcher.buildMutant("legal/retained-log-quota")).verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "scenario_seed: 1, network: {bandwidth: 730}, steps: [{write: 20}, {settle_under_load: [A, B, D, E]}]",
+        """
+        scenario_seed: 400049951638661, network: {bandwidth: 650}, traffic: {clients: 1, keys: 4, value_bytes: 8},
+        snapshot: {bytes: 0, interval: 25}, clock: {skew_percent: 25},
+        library: {max_batch_entries: 1, pipeline_depth: 1, pre_vote: false, retained_entries: 0},
+        steps: [{elect: A}, {write: 5}, {change_learners: {learners: E, optional: true}}, check_steady_state]
+        """
+      })
+  void reportsSaturatedLinkAsInconclusive(String script) {
+    RunOutcome outcome = runScript(script);
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("network.bandwidth");
+  }
+
+  @Test
   void reportsLeakOfOneFileInTwoRepetitions() {
     ResourceHistory history = new ResourceHistory(100);
     for (int index = 0; index < Step.RepeatCycle.LEAK_REPETITION_COUNT; index++) {

@@ -1,11 +1,14 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
@@ -21,15 +24,22 @@ final class LargeCommandCheck {
   private final RunContext context;
   private final Cluster cluster;
   private final Clients clients;
+  private final TraceValidator validator;
   private final LivenessCheck liveness;
   private long pollCount;
   private boolean pending;
   private boolean succeeded;
 
-  LargeCommandCheck(RunContext context, Cluster cluster, Clients clients, LivenessCheck liveness) {
+  LargeCommandCheck(
+      RunContext context,
+      Cluster cluster,
+      Clients clients,
+      TraceValidator validator,
+      LivenessCheck liveness) {
     this.context = context;
     this.cluster = cluster;
     this.clients = clients;
+    this.validator = validator;
     this.liveness = liveness;
   }
 
@@ -42,6 +52,8 @@ final class LargeCommandCheck {
         clients.pollFailedCommandBytes(leader.getRunningTarget().getSizeLimits().maxCommandBytes());
     if (commandBytes > 0
         && !canLimitsDiffer()
+        && isAlwaysRefused(leader, commandBytes, timeoutMicros)
+        && compactLog(leader, timeoutMicros)
         && isAlwaysRefused(leader, commandBytes, timeoutMicros)
         && !leader.wasIoErrorInjected()
         && isAcceptedBySuccessor(leader, commandBytes)) {
@@ -62,6 +74,7 @@ final class LargeCommandCheck {
     long leaderSet = NodeSet.createSingleton(leader.getId());
     // A quota on the retained log is free again only after a snapshot.
     leader.submitCall(TargetNode::requestSnapshot);
+    pollCount = 0;
     long lastIndex = liveness.bounds.getLastIndex(leaderSet);
     BooleanSupplier ended =
         () ->
@@ -75,6 +88,36 @@ final class LargeCommandCheck {
     liveness.waitUntil(
         () -> !pending, () -> {}, context.getElectionTimeouts(REPLY_ELECTION_TIMEOUTS));
     return false;
+  }
+
+  /**
+   * Writes and requests snapshots until {@code leader} need retain none of its present entries,
+   * which a quota may count and a successor may lack. Returns false after {@code timeoutMicros}.
+   */
+  private boolean compactLog(ClusterNode leader, long timeoutMicros) {
+    Incarnation incarnation = leader.findIncarnation();
+    LogRetention retention =
+        incarnation == null
+            ? null
+            : leader.getRunningTarget().getLogRetention(incarnation.getSettings());
+    long requiredIndex =
+        leader.getAppliedCommandIndex() + (retention == null ? 0 : retention.entryCount());
+    Runnable request =
+        () -> {
+          if (leader.getAppliedCommandIndex() <= requiredIndex) {
+            clients.callLeader(false);
+          } else {
+            leader.submitCall(TargetNode::requestSnapshot);
+          }
+        };
+    boolean compacted =
+        liveness.waitUntil(
+            () -> validator.getNodeView(leader.getId()).snapshotIndex() > requiredIndex,
+            request,
+            timeoutMicros);
+    // The leader is idle again only after the replies to these writes.
+    liveness.waitUntil(() -> false, () -> {}, context.getElectionTimeouts(REPLY_ELECTION_TIMEOUTS));
+    return compacted;
   }
 
   private boolean isAcceptedBySuccessor(ClusterNode leader, int commandBytes) {

@@ -26,6 +26,9 @@ public final class SteadyStateCheck {
   /** A longer snapshot interval would take too many writes to check. */
   private static final int MAX_SNAPSHOT_INTERVAL = 100;
 
+  /** The bounds grow with the log, so writes to a node that lags further would never end a wait. */
+  private static final int MAX_BACKLOG_ENTRIES = 10 * MAX_SNAPSHOT_INTERVAL;
+
   private static final int MAX_DISRUPTION_COUNT = 5;
 
   private final RunContext context;
@@ -126,7 +129,12 @@ public final class SteadyStateCheck {
     if (interval > 0 && interval <= MAX_SNAPSHOT_INTERVAL) {
       requireSnapshot(
           node,
-          () -> LongStream.rangeClosed(0, interval / 4).forEach(index -> clients.callLeader(false)),
+          () -> {
+            long lastIndex = liveness.bounds.getLastIndex(cluster.resolveNodes(Nodes.LEADER));
+            if (lastIndex - node.getAppliedCommandIndex() < MAX_BACKLOG_ENTRIES) {
+              LongStream.rangeClosed(0, interval / 4).forEach(index -> clients.callLeader(false));
+            }
+          },
           "the node took no snapshot at its interval");
     }
   }

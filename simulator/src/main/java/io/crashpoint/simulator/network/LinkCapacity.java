@@ -4,6 +4,7 @@ import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Message;
+import java.util.BitSet;
 
 /**
  * The time that links need to transmit messages. Each direction of each link transmits one message
@@ -16,6 +17,9 @@ final class LinkCapacity {
   private final long bytesPerSecond;
   private final long appendBytes;
   private final long[] busyUntilMicros;
+
+  /** The links that have not been idle since a slow transmission. */
+  private final BitSet backloggedLinks = new BitSet();
 
   /** A longer transmission can delay heartbeats until an election starts. */
   private final long maxTransmissionMicros;
@@ -45,17 +49,26 @@ final class LinkCapacity {
           default -> 0;
         };
     long transmissionMicros = (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
+    if (busyUntilMicros[link] <= departureMicros) {
+      backloggedLinks.clear(link);
+    }
     busyUntilMicros[link] = Math.max(busyUntilMicros[link], departureMicros) + transmissionMicros;
     // Heartbeats that each take a heartbeat interval leave no capacity for other messages.
     if (transmissionMicros > maxTransmissionMicros
         || (packet.message().kind() != Message.Kind.SNAPSHOT_CHUNK
             && transmissionMicros >= context.getMicros(Setting.HEARTBEAT_INTERVAL))) {
+      backloggedLinks.set(link);
+    }
+    if (backloggedLinks.get(link)) {
       slowTransmissionEndMicros = Math.max(slowTransmissionEndMicros, busyUntilMicros[link]);
     }
     return busyUntilMicros[link];
   }
 
-  /** Returns when the last transmission that is too slow for a stable leader ends, or 0. */
+  /**
+   * Returns when the queue behind the last transmission that is too slow for a stable leader is
+   * empty, or 0.
+   */
   long getSlowTransmissionEndMicros() {
     return slowTransmissionEndMicros;
   }
