@@ -1,6 +1,7 @@
 """Runs Patroni without the decisions that it would base on etcd alone. election.sh makes them from the members' logs."""
 import logging
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +13,7 @@ from patroni.dcs.etcd3 import Etcd3, Etcd3Client
 from patroni.ha import Ha
 from patroni.log import PatroniLogger
 from patroni.postgresql import Postgresql
+from patroni.postgresql.cancellable import CancellableSubprocess
 from patroni.postgresql.config import ConfigHandler
 from patroni.postgresql.rewind import Rewind
 
@@ -115,6 +117,20 @@ def remove_control_file_first(remove_data_directory: Method, server: Postgresql)
     remove_data_directory(server)
 
 
+def clone_atomically(call: Method, executor: CancellableSubprocess, command: list[str], *arguments: Any, **options: Any) -> Any:
+    """The control file of a clone can be durable before its tables and its log. Only the exit status proves it complete."""
+    if Path(command[0]).name != "pg_basebackup":
+        return call(executor, command, *arguments, **options)
+    clone_directory = DATA_DIRECTORY.with_suffix(".new")
+    shutil.rmtree(clone_directory, ignore_errors=True)
+    # The last --pgdata applies.
+    status = call(executor, [*command, f"--pgdata={clone_directory}"], *arguments, **options)
+    if status == 0:
+        clone_directory.rename(DATA_DIRECTORY)
+        subprocess.check_call(["sync", DATA_DIRECTORY.parent])
+    return status
+
+
 def stop_logger(shutdown: Method, logger: PatroniLogger) -> None:
     """SIGTERM raises SystemExit anywhere. In Condition.notify, that leaves a stale waiter, which takes the next notification.
 
@@ -139,6 +155,7 @@ if __name__ == "__main__":
     wrap_method(ConfigHandler, "primary_conninfo_params", rename_rewound_standby)
     wrap_method(ConfigHandler, "format_dsn", add_keepalives)
     wrap_method(Postgresql, "remove_data_directory", remove_control_file_first)
+    wrap_method(CancellableSubprocess, "call", clone_atomically)
     wrap_method(PatroniLogger, "shutdown", stop_logger)
     PROMOTION_MARKER.unlink(missing_ok=True)
     main()

@@ -215,6 +215,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [After `chown -R`, a crashed store member discarded or refused its own files](intact-directory-discarded-after-chown.md) | fixed | `StoreRestoreCheck.electsSuspectDirectoryThatAloneHasEveryCommit`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy` |
 | [A newer PostgreSQL client package made every member discard its data](intact-store-moved-aside-as-damaged.md) | fixed | `StoreRestoreCheck.keepsDataDirectoryWithoutServerPrograms` |
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
+| [A clone that was interrupted after its control file blocked the election](interrupted-clone-blocks-election.md) | fixed | `StoreCloneCheck.createsDataDirectoryOnlyFromCompletedClone` |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
 | [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | `StoreRestoreCheck.repeatsInterruptedFirstStart` |
 | [A gap in an interrupted recovery excused the loss of uncommitted entries](interrupted-recovery-excuses-lost-entries.md) | fixed | `SingleGapTest.keepsPromisesAcrossAnInterruptedRecovery` |
@@ -479,6 +480,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Quorums went unchecked after an entry that no node recorded](unrecorded-entry-disables-quorums.md) | fixed | `HiddenEntryTest` |
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
+| [A clone that lost power before its sync was elected, and lacked acknowledged rows](unsynced-clone-is-trusted.md) | fixed | `StoreCloneCheck.createsDataDirectoryOnlyFromCompletedClone` |
 | [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
 | [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm`, `untrustedCandidateWinsNoReusableTermAfterSecondRestore` |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,6 +68,39 @@ final class StoreCloneCheck {
       store.runShell(
           TestStore.locateScript("check-data-directory") + " store-0/postgres; (($? == 3))");
     }
+  }
+
+  @Test
+  void createsDataDirectoryOnlyFromCompletedClone() throws Exception {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "pg_basebackup",
+        """
+        #!/bin/bash
+        last_option=${!#}
+        install -D /dev/null "${last_option#--pgdata=}/global/pg_control"
+        exit $1
+        """);
+    launcher.writeFile(
+        "config/run_clone.py",
+        """
+        import runpy, sys
+        import patroni.__main__
+        from patroni.postgresql.cancellable import CancellableSubprocess
+
+        command = ["./pg_basebackup", sys.argv[1], "--pgdata=postgres"]
+        patroni.__main__.main = lambda: sys.exit(CancellableSubprocess().call(command))
+        runpy.run_path("config/patroni_main.py", run_name="__main__")
+        """);
+    Files.copy(
+        Path.of(TestStore.locateScript("patroni_main.py")),
+        directory.resolve("config/patroni_main.py"));
+    String script =
+        "chmod +x pg_basebackup; $(sed -n '1s/^#!//p' $(command -v patroni)) config/run_clone.py $0";
+    launcher.runProcess(List.of("bash", "-c", script, "9")).assertStatus(9);
+    assertThat(directory.resolve("postgres")).doesNotExist();
+    launcher.runProcess(List.of("bash", "-c", script, "0")).assertStatus(0);
+    assertThat(directory.resolve("postgres/global/pg_control")).exists();
   }
 
   @Test
