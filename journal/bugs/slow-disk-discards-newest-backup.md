@@ -14,7 +14,7 @@ Its refusals waited for the syncs of the new terms, and the older nodes took one
 
 ## Fix
 
-Until it knows a leader, a trusted node announces the end of its log at each heartbeat interval, without waiting for its disk.
+While it knows no leader, a trusted node announces the end of its log at each heartbeat interval, without waiting for its disk.
 A newer log restarts the receiver's election timer. The announcement is a pre-vote request with `leadershipTransfer`, which no release had sent.
 
 The first version sent ordinary pre-vote requests. Their responses spread a candidate's term ahead of its vote requests,

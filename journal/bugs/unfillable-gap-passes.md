@@ -36,3 +36,7 @@ A leader's missing append was also taken for a possible change to a smaller quor
 The third reproduction reported two conflicting entries durable after one missing event. The new entries that notices, acknowledgements
 and the next append name must now lie in one history, and be saved unless one append explains them
 (`SingleGapTest.addsOneHistoryInAMissingEvent`, `hidesNoTwoAppendsInAMissingEvent`). That leaves 8,107 of those traces.
+
+A search was tried and dropped. For each single gap, it validated the trace with each candidate event that the other records suggest, and rejected it if
+none passed. Of 15 good traces with 1% of their events dropped, it rejected 5, each at a missing send, for which it had no candidate.
+It took 63 s for 11,511 events and 236 s for 24,032, on busy cores. More candidates add to that time, and a gap of N events needs their Nth power.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -127,6 +128,67 @@ class RestoredMajorityTest {
       newest.logDelayMillis = 0;
       cluster.awaitText(A, "abbb");
     }
+  }
+
+  @Test
+  void newestRunningBackupWinsIfItIsDeposedBeforeItsFirstCommit() throws IOException {
+    try (TestCluster cluster = restoreSuccessiveBackups(3)) {
+      cluster.setMessageFilter(message -> !(message.body() instanceof Message.AppendRequest));
+      TestCluster.Member newest = cluster.startNode(C, StartMode.TRUSTED);
+      cluster.startNode(A, StartMode.TRUSTED);
+      assertThat(cluster.awaitLeader()).isEqualTo(C);
+      cluster.runFor(10);
+      newest.logDelayMillis = 500;
+      cluster.wallClockOffsetMillis = 10_000;
+      cluster.startNode(B, StartMode.TRUSTED);
+      cluster.runFor(1000);
+      newest.logDelayMillis = 0;
+      cluster.setMessageFilter(message -> true);
+
+      cluster.awaitText(A, "abbb");
+    }
+  }
+
+  @Test
+  void newestRunningBackupWinsAgainstReplacedVoter() throws IOException {
+    assertThat(restoreAfterReplacement(3, NodeSet.of(A, B, 3), 3)).containsOnly(3);
+  }
+
+  /** Expected failure (replaced-only-voter-ignores-newest-backup): B must lead, but A does. */
+  @Test
+  void newestRunningBackupWinsAgainstReplacedOnlyVoter() throws IOException {
+    assertThat(restoreAfterReplacement(1, NodeSet.of(B, C), B)).containsOnly(A);
+  }
+
+  /**
+   * Restores the initial voters' old backups beside a new one, and returns each restore's leader.
+   */
+  private List<Integer> restoreAfterReplacement(int initialCount, NodeSet voters, int newestId)
+      throws IOException {
+    List<Integer> leaderIds = new ArrayList<>();
+    try (TestCluster cluster =
+        TestCluster.startServing(directory, TestCluster.SETTINGS, initialCount, 4)) {
+      for (int nodeId = 0; nodeId < initialCount; nodeId++) {
+        TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+      }
+      cluster.awaitResult(cluster.getNode(A).changeVoters(voters));
+      cluster.runFor(1000);
+      TestFiles.copyTree(cluster.getDirectory(newestId), directory.resolve("backup-" + newestId));
+      int[] restoredIds =
+          IntStream.concat(IntStream.of(newestId), IntStream.range(0, initialCount)).toArray();
+      IntStream.range(0, 4).forEach(cluster::stopNode);
+      for (int restoreCount = 0; restoreCount < 10; restoreCount++) {
+        cluster.runFor(10);
+        for (int nodeId : restoredIds) {
+          TestFiles.deleteTree(cluster.getDirectory(nodeId));
+          TestFiles.copyTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+          cluster.startNode(nodeId, StartMode.TRUSTED);
+        }
+        leaderIds.add(cluster.awaitLeader());
+        IntStream.of(restoredIds).forEach(cluster::stopNode);
+      }
+    }
+    return leaderIds;
   }
 
   /** The three older backups are the larger quorum of four voters. */
