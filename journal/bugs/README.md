@@ -391,6 +391,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node that started from a peer's data hid unsafe voter changes](seeded-node-hides-unsafe-voter-change.md) | fixed | `TraceStartTest.checksTheEntriesThatANewNodeCopiedFromAPeer` |
 | [Without `preVote`, a voter that could not receive prevented every election](send-only-voter-blocks-elections.md) | fixed | `ElectionAvailabilityTest.voterThatCannotReceiveRaisesItsTermOnceWithoutPreVote` |
 | [Restored voters that were trusted one at a time became lost](separately-trusted-copies-become-lost.md) | fixed | `RestoredMajorityTest.separatelyTrustedBackupsServeAfterNormalStart` |
+| [One node's deserialization filter applied to other nodes](serial-filter-leaks-between-nodes.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
 | [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
@@ -439,6 +440,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Idle coordinators used up PostgreSQL's connections while a standby was absent](standby-outage-exhausts-connections.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
 | [The Kubernetes startup probe could end a long migration](startup-probe-ends-migration.md) | fixed | none; `.ci/containers` validates the manifest |
 | [A clock reading in a static final field counted as a constant](static-clock-reading-shared.md) | fixed | `SchedulingTest.staticInitializerReadsClockOfItsNode`, `HostIndependenceTest.eachIncarnationDrawsItsOwnStaticUuid` |
+| [A node could not see an MBean of the workload's static initializer](static-mbean-is-invisible.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
 | [`check_steady_state` exhausted the heap at a low bandwidth](steady-state-at-low-bandwidth-exhausts-heap.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
 | [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
 | [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
@@ -490,6 +492,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign stayed "running" for ever after an upgrade](upgrade-leaves-campaign-running.md) | fixed | `ReleaseLedgerTest.keepsTasksAndCancelsRunningCampaign` |
 | [A checkout that was upgraded in place was another build](upgraded-checkout-is-another-build.md) | fixed | `CheckoutScriptIT.aRemovedSourceLeavesNoOutputOfItsModule` |
 | [A compare-and-set writes on a mismatch if its URL has `+` or `#`](url-decoding-differs.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
+| [A URL handler's `parseURL` and `getDefaultPort` were ignored](url-handler-overrides-are-ignored.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
 | [A file with more than 50 aliases was refused](valid-yaml-aliases-refused.md) | fixed | `YamlAliasTest` |
 | [CI did not notice a stale patch in seven sets of mutants](verify-omits-mutant-sets.md) | fixed | `mutants/compile` |
 | [`verify-target` accepted broken adapters](verify-target-accepts-broken-adapters.md) | fixed | `TargetVerifierIT` |

@@ -174,6 +174,54 @@ class WorkloadIT {
     assertThat(checkWorkload(members, "useRegistrations()")).contains("pass: 0 findings");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        static { java.net.URL.setURLStreamHandlerFactory(protocol -> !protocol.equals("memory") ? null : new java.net.URLStreamHandler() {
+          protected java.net.URLConnection openConnection(java.net.URL url) { return null; }
+          protected int getDefaultPort() { return 7; }
+          protected void parseURL(java.net.URL url, String spec, int start, int end) {
+            setURL(url, "memory", "", -1, null, null, "/root/" + spec.substring(start, end), null, null);
+          }
+        }); }
+        boolean isCorrect() throws Exception {
+          java.net.URL url = new java.net.URL("memory:a");
+          return url.getDefaultPort() == 7 && url.toString().equals("memory:/root/a") && url.equals(new java.net.URL("memory:a"));
+        }
+        """,
+        """
+        boolean isCorrect() {
+          boolean wasUnset = ObjectInputFilter.Config.getSerialFilter() == null;
+          ObjectInputFilter.Config.setSerialFilter(info -> ObjectInputFilter.Status.UNDECIDED);
+          return wasUnset;
+        }
+        """,
+        """
+        javax.management.MBeanServer server = java.lang.management.ManagementFactory.getPlatformMBeanServer();
+        static {
+          try {
+            java.lang.management.ManagementFactory.getPlatformMBeanServer()
+                .registerMBean(new javax.management.timer.Timer(), new javax.management.ObjectName("test:type=Timer"));
+          } catch (javax.management.JMException exception) { throw new IllegalStateException(exception); }
+        }
+        boolean isCorrect() throws Exception {
+          return server.getAttribute(new javax.management.ObjectName("test:type=Timer"), "Empty").equals(true);
+        }
+        """
+      })
+  void nodeSeesRegistrationsAsItsOwnJvmWould(String members) throws Exception {
+    String openStatement =
+        "try { if (!isCorrect()) throw new Exception(); } catch (Exception cause) { throw new IllegalStateException(cause); }";
+    Path target = buildWorkload("raft", members, "1", openStatement);
+    Files.writeString(
+        directory.resolve("scenario.yaml"), "{scenario_seed: 1, steps: [{write: 1}]}");
+
+    new Launcher(directory)
+        .runCommand("replay", "scenario.yaml", "--target", target)
+        .assertStatus(0);
+  }
+
   @Test
   void passesWorkloadThatFindsDriverThroughDriverManager() throws Exception {
     Files.writeString(

@@ -5,6 +5,7 @@ import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
 import java.net.Proxy;
 import java.net.URL;
@@ -14,6 +15,7 @@ import java.net.URLStreamHandler;
 import java.net.URLStreamHandlerFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -27,13 +29,20 @@ public final class UrlCalls {
           HandlerCache.class,
           () ->
               URL.setURLStreamHandlerFactory(
-                  protocol -> findHandler(protocol) == null ? null : new DispatchingHandler()));
+                  protocol ->
+                      findHandler(protocol) == null ? null : new DispatchingHandler(protocol)));
 
   private record HandlerCache(
       URLStreamHandlerFactory factory, Map<String, URLStreamHandler> handlersByProtocol) {}
 
   /** The JDK keeps one handler for each protocol. This one calls that of the calling target. */
   private static final class DispatchingHandler extends URLStreamHandler {
+    private final String protocol;
+
+    DispatchingHandler(String protocol) {
+      this.protocol = protocol;
+    }
+
     @Override
     protected URLConnection openConnection(URL url) throws IOException {
       return bindHandler(url).openConnection();
@@ -44,12 +53,80 @@ public final class UrlCalls {
       return bindHandler(url).openConnection(proxy);
     }
 
-    private static URL bindHandler(URL url) throws MalformedURLException {
-      URLStreamHandler handler = findHandler(url.getProtocol());
-      if (handler == null) {
-        throw new MalformedURLException("unknown protocol: " + url.getProtocol());
+    /**
+     * Before this call, {@code url} has the fields of a relative {@code spec}'s context, or none.
+     */
+    @Override
+    protected void parseURL(URL url, String spec, int startIndex, int endIndex) {
+      try {
+        URL parsed = new URL(url.getFile() == null ? null : bindHandler(url), spec, getHandler());
+        setURL(
+            url,
+            protocol,
+            parsed.getHost(),
+            parsed.getPort(),
+            parsed.getAuthority(),
+            parsed.getUserInfo(),
+            parsed.getPath(),
+            parsed.getQuery(),
+            parsed.getRef());
+      } catch (MalformedURLException exception) {
+        throw new IllegalArgumentException(exception.getMessage(), exception);
       }
-      return new URL(null, url.toString(), handler);
+    }
+
+    @Override
+    protected int getDefaultPort() {
+      try {
+        return new URL(protocol, "", -1, "", getHandler()).getDefaultPort();
+      } catch (MalformedURLException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+
+    @Override
+    protected String toExternalForm(URL url) {
+      return bindHandler(url).toExternalForm();
+    }
+
+    @Override
+    protected boolean equals(URL url, URL other) {
+      return bindHandler(url).equals(bindHandler(other));
+    }
+
+    @Override
+    protected boolean sameFile(URL url, URL other) {
+      return bindHandler(url).sameFile(bindHandler(other));
+    }
+
+    @Override
+    protected int hashCode(URL url) {
+      return bindHandler(url).hashCode();
+    }
+
+    /** Returns a copy of {@code url} with the target's handler. */
+    private URL bindHandler(URL url) {
+      if (!url.getProtocol().equals(protocol)) {
+        return url;
+      }
+      String file =
+          Objects.toString(url.getFile(), "") + (url.getRef() == null ? "" : "#" + url.getRef());
+      try {
+        // Only the parser can set the user information.
+        return url.getUserInfo() == null
+            ? new URL(protocol, url.getHost(), url.getPort(), file, getHandler())
+            : new URL(null, super.toExternalForm(url), getHandler());
+      } catch (MalformedURLException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+
+    private URLStreamHandler getHandler() throws MalformedURLException {
+      URLStreamHandler handler = findHandler(protocol);
+      if (handler == null) {
+        throw new MalformedURLException("unknown protocol: " + protocol);
+      }
+      return handler;
     }
   }
 

@@ -1,13 +1,19 @@
 package io.crashpoint.sandbox.management;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.target.NodeEnvironment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.management.InstanceNotFoundException;
 import javax.management.MBeanServer;
 import javax.management.MBeanServerFactory;
+import javax.management.ObjectInstance;
+import javax.management.ObjectName;
 import org.jspecify.annotations.Nullable;
 
 /** The platform {@link MBeanServer} of each incarnation in a run. */
@@ -24,6 +30,11 @@ public final class BeanServers {
     boolean hasPlatformBeans;
   }
 
+  /** The beans that a loader has registered outside a node's task, for all of its nodes. */
+  private static final class SharedBeans {
+    final Map<ObjectName, MBeanServer> serversByName = new ConcurrentHashMap<>();
+  }
+
   private BeanServers() {}
 
   /** Calls {@code method} on the server of the running incarnation. */
@@ -35,7 +46,34 @@ public final class BeanServers {
       ManagementCalls.registerPlatformBeans(current.server);
     }
     try {
-      return method.invoke(current.server, arguments);
+      Object result = invokeMethod(method, current.server, arguments);
+      if (result instanceof ObjectInstance bean && Sandbox.getCurrent().getEnvironment() == null) {
+        getSharedBeans().serversByName.putIfAbsent(bean.getObjectName(), current.server);
+      }
+      return result;
+    } catch (InstanceNotFoundException exception) {
+      MBeanServer owner =
+          arguments != null && arguments[0] instanceof ObjectName name
+              ? getSharedBeans().serversByName.get(name)
+              : null;
+      if (owner == null || REGISTRATION_METHODS.contains(method.getName())) {
+        throw exception;
+      }
+      return invokeMethod(method, owner, arguments);
+    }
+  }
+
+  private static SharedBeans getSharedBeans() {
+    return Sandbox.findTargetLoader() instanceof TargetLoader loader
+        ? (SharedBeans)
+            loader.getRegistrations().computeIfAbsent(SharedBeans.class, type -> new SharedBeans())
+        : new SharedBeans();
+  }
+
+  private static @Nullable Object invokeMethod(
+      Method method, MBeanServer server, Object @Nullable [] arguments) throws Throwable {
+    try {
+      return method.invoke(server, arguments);
     } catch (InvocationTargetException exception) {
       throw exception.getTargetException();
     }

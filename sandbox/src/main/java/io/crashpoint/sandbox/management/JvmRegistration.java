@@ -26,13 +26,21 @@ public final class JvmRegistration<T> {
     boolean isRepeated =
         process != null && process.getGlobals().getRegistrations().putIfAbsent(type, value) != null;
     // A dependency's static fields are shared, so it may register in only one incarnation.
-    if (Sandbox.findTargetLoader() instanceof TargetLoader loader) {
+    if (Sandbox.findTargetLoader() instanceof TargetLoader loader
+        && (process == null || loader.isSharedClass(getCallerName()))) {
       loader.getRegistrations().putIfAbsent(type, value);
     }
     if (!installed || isRepeated) {
       installer.run();
       installed = true;
     }
+  }
+
+  private static String getCallerName() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst())
+        .orElseThrow()
+        .getClassName();
   }
 
   /** Returns what the calling target has registered, or null. */

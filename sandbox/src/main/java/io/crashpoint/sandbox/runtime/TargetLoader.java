@@ -21,4 +21,10 @@ public interface TargetLoader {
 
   /** Returns, by type, what the target has registered for its whole JVM. All runs share the map. */
   Map<Class<?>, Object> getRegistrations();
+
+  /**
+   * Returns whether the incarnations of a threaded target share the static fields of {@code
+   * className}.
+   */
+  boolean isSharedClass(String className);
 }
