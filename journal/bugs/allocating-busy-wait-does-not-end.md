@@ -16,4 +16,4 @@ adapter has none, and a call of `Queue.poll` did not count. [The cost of copies]
 ## Fix
 
 Copies cost nothing again. A read of a queue counts as a poll, and so does in an adapter whatever counts in a library.
-A wait on anything else, such as a `Map`, needed [another fix](map-busy-wait-takes-minutes.md).
+A wait on anything else, such as a `Map`, still runs for up to half a second of computation before it counts as busy. That costs real time only.

@@ -1,8 +1,8 @@
 # A handled stack overflow in a thread with a stack of 2 MiB is an escape
 
-- State: fixed
+- State: open
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.returnsResultOfRareCall`, with `catchStackOverflow`
+- Test: `known-bugs/caught-stack-overflow-is-escape/repro`
 
 ## Symptom
 
@@ -14,4 +14,5 @@ A thread catches `StackOverflowError`, as it would on a real JVM. The run is an 
 
 ## Fix
 
-The limit is the real stack size, 4 MiB. Above that an overflow stays an escape, because a real JVM might have completed the recursion.
+Commit dd1117cd raised the limit to 4 MiB. That caused [a false alarm](recursion-within-stack-size-is-hang.md), and was undone.
+A larger actual stack would allow a higher limit, and was not tried.

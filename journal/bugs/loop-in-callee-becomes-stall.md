@@ -14,9 +14,8 @@ With `threads=simulated`, 5 million iterations of `while (cursor.advance())` too
 
 ## Fix
 
-In part. A wait must poll something: a lock, an atomic or volatile variable, the clock or a yield. `LoopMeter` now treats a slice with calls,
-with [a change of state](map-busy-wait-takes-minutes.md) and without a poll as computation. A busy wait that changes state, and
-[whose poll is not recognized](allocating-busy-wait-does-not-end.md), costs more real time as a result: minutes, if its calls are slow.
+In part. A wait must poll something: a lock, an atomic or volatile variable, the clock or a yield. `LoopMeter` now treats a slice with calls
+and without a poll as computation. A busy wait [whose poll is not recognized](allocating-busy-wait-does-not-end.md) costs more real time as a result.
 
 A callee that both synchronizes and advances looks exactly like a wait. So does a loop with a counter after half a second of computation.
 Running those at a processor's speed would make each real busy wait cost its whole virtual duration, in each run of the shrinker too.

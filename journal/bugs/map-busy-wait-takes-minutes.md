@@ -1,8 +1,8 @@
 # A busy wait on a map takes minutes, and so does a real hang
 
-- State: fixed
+- State: open
 - Found by: an independent model tester
-- Test: `SchedulingTest.busyWaitNeedsFewIterations`, with `countMapPolls`
+- Test: `known-bugs/map-busy-wait-takes-minutes/repro`
 
 ## Symptom
 
@@ -15,7 +15,5 @@ A real hang that 0.3.0 reports after 23 s had no verdict after 12 minutes.
 
 ## Fix
 
-The absence of a poll no longer suffices. A loop [advances in a callee](loop-in-callee-becomes-stall.md) only if it also changes state:
-it assigns a field or an array's counter, moves a cursor, or adds to a collection or a stream. The wait and the hang take as long as with 0.3.0.
-
-Undoing that fix was rejected, because it would restore a false alarm. A lower limit for computations would only trade one bug for the other.
+Commit dd1117cd took a loop for a computation only if it also changed state. That caused [a false alarm](finite-jdk-loop-becomes-stall.md), and was undone.
+Undoing the fix for [loops that advance in a callee](loop-in-callee-becomes-stall.md) would restore a false alarm too.

@@ -31,7 +31,7 @@ None for these:
 `returnsResultOfRareCall` tests five repaired cases: `SecureDirectoryStream`, interrupts in `Files.lines`, an overriding `close` after a channel's,
 and the monitors in a concatenated `StringBuffer` and in the iterator of a `Stack`.
 Two others are now escapes, which `reportsEscapeForRareCall` tests: a lambda that cannot be deserialized, and a stack overflow in a thread
-that asked for over 4 MiB. A real bug with either symptom is thus an error and no violation.
+that asked for over 1 MiB. A real bug with either symptom is thus an error and no violation.
 
 With `threads=none`, a thread's name stayed `main` after `setName`, which renamed the checker's thread. The name is now part of the run's
 state, like a system property; `returnsResultOfRealPlatform` tests it with `renameCurrentThread`.

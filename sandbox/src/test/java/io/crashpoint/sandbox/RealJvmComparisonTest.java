@@ -216,7 +216,6 @@ class RealJvmComparisonTest {
         "testForSecureDirectoryStream",
         "closeChannelOfStream",
         "closeStreamWithChannel",
-        "catchStackOverflow",
         "readLinesWhileInterrupted",
         "concatenateLockedBuffer",
         "iterateLockedStack",
@@ -240,10 +239,20 @@ class RealJvmComparisonTest {
         .isEqualTo(RareCallLibrary.closeConcurrently(directory.toString(), kind));
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void closesChannelInputDuringCloseOfFile(@TempDir Path directory) throws Exception {
+    assertThat(
+            new FixtureNode(1)
+                .callMethod(threadedTarget, "RareCallLibrary.closeInputConcurrently", "/"))
+        .isEqualTo(RareCallLibrary.closeInputConcurrently(directory.toString()));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "deserializeMethodReference, InvalidObjectException",
-    "recurseOnLargeStack, stackSize"
+    "recurseOnLargeStack, stackSize",
+    "catchStackOverflow, stackSize"
   })
   void reportsEscapeForRareCall(String methodName, String cause) {
     assertThatThrownBy(

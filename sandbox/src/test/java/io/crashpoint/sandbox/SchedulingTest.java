@@ -40,7 +40,9 @@ class SchedulingTest {
         "callee",
         "calleeField",
         "calleeBuffer",
-        "append"
+        "append",
+        "bitSet",
+        "position"
       })
   void finiteLoopTakesLittleVirtualTime(String shape) {
     assertThat((long) runProgram("measureLoop", shape)).isLessThan(50);
@@ -60,12 +62,7 @@ class SchedulingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SchedulingLibrary.countQueuePolls",
-        "SchedulingLibrary.countMapPolls",
-        "FixtureTarget.countFlagPolls"
-      })
+  @ValueSource(strings = {"SchedulingLibrary.countQueuePolls", "FixtureTarget.countFlagPolls"})
   void busyWaitNeedsFewIterations(String methodName) {
     assertThat((Integer) new FixtureNode(1).callMethod(target, methodName)).isLessThan(2_000_000);
   }

@@ -19,11 +19,6 @@ public final class LoopShapes {
           ".*\\.(next|nextElement|previous|hasNext|hasRemaining|pop|remove(First|Last)?|read(Unsigned)?(Byte|Short|Char|Int|Long|Line)?)"
               + "|java/nio/\\w+Buffer\\.(get|put)\\w*|java/util/(ArrayDeque|LinkedList|PriorityQueue|Tree\\w+)\\.poll\\w*");
 
-  /** Matches the other calls that change the state of an object of the JDK. */
-  private static final Pattern MUTATING_CALLS =
-      Pattern.compile(
-          "java/.*\\.((add|offer|put|write)\\w*|append|push|find|nextToken|(in|de)flate)");
-
   private static final Set<Integer> ADDITIONS =
       Set.of(Opcodes.IADD, Opcodes.ISUB, Opcodes.LADD, Opcodes.LSUB);
 
@@ -59,21 +54,6 @@ public final class LoopShapes {
       }
     }
     return !carriedSlots.isEmpty();
-  }
-
-  /**
-   * Returns whether {@code node} may change state that outlives its method. The fields that a
-   * constructor assigns belong to a new object.
-   */
-  public static boolean changesState(AbstractInsnNode node, boolean isInConstructor) {
-    return switch (node.getOpcode()) {
-      case Opcodes.PUTFIELD -> !isInConstructor;
-      case Opcodes.PUTSTATIC, Opcodes.IASTORE, Opcodes.LASTORE -> true;
-      default ->
-          node instanceof MethodInsnNode call
-              && (movesCursor(call)
-                  || MUTATING_CALLS.matcher(call.owner + '.' + call.name).matches());
-    };
   }
 
   private static boolean movesCursor(AbstractInsnNode node) {

@@ -2,7 +2,6 @@ package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.threads.WaitKind;
@@ -22,6 +21,7 @@ public class SimulatedThread implements Runnable {
   public static final int MAX_PRIORITY = Thread.MAX_PRIORITY;
 
   private static final int MAX_NANOS = 999_999;
+  private static final long DEFAULT_STACK_BYTES = 1 << 20;
 
   /** Null if the thread was created outside a node, and so can never start. */
   final @Nullable ScheduledThread scheduled;
@@ -110,14 +110,13 @@ public class SimulatedThread implements Runnable {
 
   /**
    * Reports an escape if {@code exception} may be due to the running thread's ignored stack size.
+   * The limit is below the actual stack size, because rewriting enlarges frames.
    */
   static void checkStackOverflow(Throwable exception) {
     if (exception instanceof StackOverflowError
-        && currentThread().stackSize > SandboxThread.STACK_BYTES) {
+        && currentThread().stackSize > DEFAULT_STACK_BYTES) {
       Escapes.reportEscape(
-          "a stack overflow in a thread whose stackSize exceeds the simulated "
-              + SandboxThread.STACK_BYTES
-              + " bytes; limit the recursion or stackSize");
+          "a stack overflow in a thread whose stackSize is not simulated; limit the recursion");
     }
   }
 

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.channels.WritableByteChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ChannelOwner implements Closeable {
   private final Closeable stream;
+  private boolean isCloseDeferred;
 
   ChannelOwner(Closeable stream) {
     this.stream = stream;
@@ -28,6 +30,19 @@ public final class ChannelOwner implements Closeable {
     if (owner != null && scheduler != null) {
       scheduler.getMonitors().enterMonitor(owner);
       scheduler.getMonitors().exitMonitor(owner);
+    }
+  }
+
+  /**
+   * Closes {@code channel} for its stream. As in the JDK, that calls the stream's {@code close}
+   * again, but here the real monitor is released first.
+   */
+  static void closeChannel(FileChannel channel) throws IOException {
+    awaitClose(channel);
+    if (channel.isOpen() && findOwner(channel) instanceof ChannelOwner owner) {
+      owner.isCloseDeferred = true;
+      channel.close();
+      owner.closeStream();
     }
   }
 
@@ -62,6 +77,12 @@ public final class ChannelOwner implements Closeable {
 
   @Override
   public void close() throws IOException {
+    if (!isCloseDeferred) {
+      closeStream();
+    }
+  }
+
+  private void closeStream() throws IOException {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     if (scheduler == null) {
       stream.close();

@@ -121,11 +121,10 @@ public final class SimulatedFileDescriptor {
       return;
     }
     isCloseStarted = true;
-    ChannelOwner.awaitClose(interruptibleChannel);
     try (channel) {
       // As in the JDK, the channel calls its stream's close while the descriptor is still valid.
       if (interruptibleChannel != null) {
-        interruptibleChannel.close();
+        ChannelOwner.closeChannel(interruptibleChannel);
       }
     }
   }

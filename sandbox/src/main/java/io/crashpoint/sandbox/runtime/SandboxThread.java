@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SandboxThread extends Thread {
   /** Holds the deepest recursion that {@link Sandbox#chargeEvent} allows, with its JDK frames. */
-  public static final long STACK_BYTES = 4 << 20;
+  private static final long STACK_BYTES = 4 << 20;
 
   @Nullable Sandbox sandbox;
 

@@ -6,7 +6,7 @@ import io.crashpoint.sandbox.runtime.NodeProcess;
  * Measures what one thread has spent in loops since it last blocked or recorded an event, and
  * decides when and for how long it is suspended. A unit is an iteration that makes no call.
  */
-public final class LoopMeter {
+final class LoopMeter {
   private static final int COST_PER_SLICE = 20_000;
   private static final long MAX_DELAY_MICROS = 200_000;
 
@@ -33,30 +33,19 @@ public final class LoopMeter {
    */
   private boolean hasPolled;
 
-  /**
-   * Whether the thread has, since its last batch of iterations, assigned a field or moved a cursor.
-   */
-  private boolean hasChangedState;
-
   /** The parameters are those of {@link NodeProcess#chargeLoop}. */
   void addIterations(int iterations, int iterationCost, boolean isAdvancing) {
     long cost = (long) iterations * Math.abs(iterationCost);
     sliceCost += iterationCost < 0 ? iterations / COUNTED_ITERATIONS_PER_UNIT : cost;
     totalCost += cost;
-    // A loop that changes state and polls nothing probably advances in one of its calls.
-    if (isAdvancing
-        || (iterationCost > 1 && sliceCost > COST_PER_SLICE && hasChangedState && !hasPolled)) {
+    // A loop that makes calls and polls nothing probably advances in one of them.
+    if (isAdvancing || (iterationCost > 1 && sliceCost > COST_PER_SLICE && !hasPolled)) {
       computationEndCost = Math.min(MAX_COMPUTATION_COST, totalCost + MAX_COST_BETWEEN_BATCHES);
     }
-    hasChangedState = false;
   }
 
-  public void notePoll() {
+  void notePoll() {
     hasPolled = true;
-  }
-
-  public void noteStateChange() {
-    hasChangedState = true;
   }
 
   boolean isSliceExhausted() {

@@ -37,7 +37,7 @@ public final class Monitors {
   }
 
   public void enterMonitor(Object object) {
-    scheduler.getLoopMeter().notePoll();
+    scheduler.notePoll();
     Monitor monitor = findMonitor(object);
     if (monitor == null) {
       monitor = spareMonitor == null ? new Monitor() : spareMonitor;

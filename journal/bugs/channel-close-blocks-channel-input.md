@@ -1,0 +1,20 @@
+# Closing a channel and its input stream blocks the run
+
+- State: open
+- Found by: a code review
+- Test: `known-bugs/channel-close-blocks-channel-input/repro`
+
+## Symptom
+
+One thread closes the channel of a file that syncs in `close()`, and another closes `Channels.newInputStream` of that channel.
+The run is an error. The test needs JDK 17.
+
+## Cause
+
+The channel calls the file's `close` under the JDK's real monitor. The JDK's input stream does not wait for
+[the simulated monitor](concurrent-channel-close-blocks-run.md) first.
+
+## Fix
+
+None was tried. The channel's `close` is final, so the call cannot be deferred as for [a close of the file](stream-close-blocks-channel-input.md).
+Omitting it would drop a correct library's sync. Each class of the JDK that closes a channel needs a wrapper.
