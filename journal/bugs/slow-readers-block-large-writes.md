@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `HttpConnectionTest.unreadResponseLosesPermitOnlyWhileAnotherRequestWaits`
+- Test: `HttpConnectionTest.unreadResponseHoldsNoPermit`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ A request kept its memory reservation until its response was written, for up to 
 
 ## Fix
 
-While another request waits, the server closes a connection with a reservation whose response has been blocked for a whole check interval.
+A complete request frees its memory and its reservation before its response is written.
+
+The first fix closed a connection whose write was blocked for 2 s. That also disconnected steady readers,
+because a full socket becomes writable only after much of its buffer has drained.

@@ -57,7 +57,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable CompletableFuture<Void> permit;
   private @Nullable Future<?> timer;
   private @Nullable Future<?> progressTimer;
-  private @Nullable Future<?> responseWrite;
 
   /** A request counts in {@link #limits} until this completes, even if its client disconnects. */
   private CompletableFuture<?> apiCall = CompletableFuture.completedFuture(null);
@@ -220,10 +219,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
                 }));
   }
 
-  /** Takes the permit from a stalled request or response once another request waits for one. */
+  /** Takes the permit from a stalled request once another request waits for one. */
   private void scheduleProgressCheck(ChannelHandlerContext context) {
     long requiredBytes = countRequestBytes() + MIN_PROGRESS_BYTES;
-    Future<?> earlierWrite = responseWrite;
     Runnable check =
         () -> {
           if (state == State.READING
@@ -231,10 +229,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
               && limits.largeRequestPermits.hasWaiters()) {
             String message = "this large request stalled while others were waiting; retry";
             sendResponse(context, ApiResponse.createError(503, message), false);
-          } else if (earlierWrite != null
-              && !earlierWrite.isDone()
-              && limits.largeRequestPermits.hasWaiters()) {
-            context.close();
           } else {
             scheduleProgressCheck(context);
           }
@@ -251,16 +245,20 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       ChannelHandlerContext context, ApiResponse response, boolean keepAlive) {
     state = State.RESPONDING;
     restartTimer(context, IDLE_TIMEOUT_SECONDS);
+    if (permit != null && reader.isComplete()) {
+      // A client that reads slowly must not keep the permit.
+      reader.discardContent();
+      releasePermit();
+    }
     Runnable onWritten = keepAlive ? () -> state = State.ANSWERED : () -> closeOutput(context);
     FullHttpResponse message = response.createMessage(keepAlive, !reader.isHeadRequest());
     if (reader.getResponseProof() != null) {
       message.headers().set(LeaderForwarder.FORWARDED_HEADER, reader.getResponseProof());
     }
-    responseWrite =
-        context
-            .writeAndFlush(message)
-            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-            .addListener(future -> runInState(context, State.RESPONDING, onWritten));
+    context
+        .writeAndFlush(message)
+        .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+        .addListener(future -> runInState(context, State.RESPONDING, onWritten));
   }
 
   private void finishRequest(ChannelHandlerContext context) {
@@ -268,12 +266,6 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (!reader.allowsNextRequest()) {
       closeOutput(context);
     } else if (reader.isComplete()) {
-      if (permit != null) {
-        // The buffer has grown to the size of the request line.
-        ByteBuf remainder = input.copy();
-        input.release();
-        input = remainder;
-      }
       releaseRequest();
       startReading(context);
     }
@@ -330,7 +322,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void releaseRequest() {
     reader = new RequestReader(authenticator);
+    releasePermit();
+  }
+
+  private void releasePermit() {
     if (permit != null) {
+      // The buffer has grown to the size of the request line.
+      ByteBuf remainder = input.copy();
+      input.release();
+      input = remainder;
       CompletableFuture<Void> heldPermit = permit;
       apiCall.thenRun(() -> limits.largeRequestPermits.releasePermit(heldPermit));
       permit = null;

@@ -32,8 +32,8 @@ final class RequestReader {
   private static final List<String> UNSUPPORTED_WRITE_HEADERS =
       List.of("If-Match", "If-None-Match", "If-Unmodified-Since", "Content-Range");
 
-  private final Decoder decoder = new Decoder();
-  private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+  private Decoder decoder = new Decoder();
+  private ByteArrayOutputStream body = new ByteArrayOutputStream();
   private final RequestAuthenticator authenticator;
   private @Nullable HttpRequest head;
   private @Nullable String responseProof;
@@ -169,6 +169,13 @@ final class RequestReader {
         request.uri(),
         body.toByteArray(),
         request.headers().contains(LeaderForwarder.FORWARDED_HEADER));
+  }
+
+  /** Frees the target and the body of a complete request. */
+  void discardContent() {
+    decoder = new Decoder();
+    body = new ByteArrayOutputStream();
+    Objects.requireNonNull(head).setUri("/");
   }
 
   private void addPart(HttpObject part) {

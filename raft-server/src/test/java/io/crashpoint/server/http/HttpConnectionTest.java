@@ -175,7 +175,7 @@ class HttpConnectionTest {
   }
 
   @Test
-  void unreadResponseLosesPermitOnlyWhileAnotherRequestWaits() {
+  void unreadResponseHoldsNoPermit() {
     channel
         .pipeline()
         .addFirst(
@@ -186,21 +186,13 @@ class HttpConnectionTest {
     String request = formatRequest("/" + "a".repeat(5000), "", "x");
     sendText(channel, request.substring(0, 500));
     sendText(channel, request.substring(500));
-    for (int count = 0; count < 3; count++) {
-      channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
-      assertThat(readStatuses(channel)).isEmpty();
-    }
+    assertThat(readStatuses(channel)).isEmpty();
+    EmbeddedChannel other = createChannel();
+    sendText(other, request.substring(0, 500));
+    sendText(other, request.substring(500));
+
+    assertThat(readStatuses(other)).containsExactly(200);
     assertThat(channel.isOpen()).isTrue();
-    EmbeddedChannel waiting = createChannel();
-    sendText(waiting, request.substring(0, 500));
-    sendText(waiting, request.substring(500));
-    assertThat(readStatuses(waiting)).isEmpty();
-
-    channel.advanceTimeBy(HttpConnection.PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS);
-    channel.runPendingTasks();
-
-    assertThat(channel.isOpen()).isFalse();
-    assertThat(readStatuses(waiting)).containsExactly(200);
   }
 
   @Test
