@@ -287,6 +287,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A new bug was counted as ongoing](new-bug-shown-as-ongoing.md) | fixed | `VerdictPropertyTest.ongoingFindingDoesNotHideANewOneOfItsGroup` |
 | [`Channels.newChannel` of a file stream was no `FileChannel`](new-channel-of-file-stream-skips-sync.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [The manual's restore of one node failed on an abandoned backup](newer-backup-never-catches-up.md) | fixed | `AbandonedBranchTest.nodeWithAbandonedSnapshotCatchesUpOnceEmptied` |
+| [A full restore discarded the newest backup if its node was a learner](newest-backup-of-learner-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeIsALearner` |
 | [Two nodes ran on one directory](no-lock-on-data-directory.md) | fixed | `DirectoryLockTest.refusesSecondNodeInThisProcessAndInAnother` |
 | [A restart needed space for a copy of the last segment](no-restart-on-nearly-full-disk.md) | fixed | `LastBatchRecoveryTest.repairsUnacknowledgedBatchWithoutCopyingTheSegment` |
 | [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.refusesDirectoryOfAnotherCluster` |
@@ -412,7 +413,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsDiskIsSlow` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
-| [Clients that read no responses blocked every large write](slow-readers-block-large-writes.md) | fixed | `HttpConnectionTest.unreadResponseLosesPermitOnlyWhileAnotherRequestWaits` |
+| [Clients that read no responses blocked every large write](slow-readers-block-large-writes.md) | fixed | `HttpConnectionTest.unreadResponseHoldsNoPermit` |
 | [A slow `openState` is reported as a wrong state](slow-reference-open-is-divergence.md) | fixed | `WorkloadIT.passesWorkloadWhoseOpenOutlastsLivenessBound` |
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [A worker with a slow uplink resent one result for ever](slow-upload-never-acknowledged.md) | fixed | `SlowUploadTest.repetitionWaitsForBufferedBody` |

@@ -7,6 +7,7 @@
 ## Symptom
 
 The voters changed from A to B and C. A was trusted on a backup from before that, while B ran on a newer one. A led alone, without the newer writes.
+By the code, an only voter also ignores the newer backup of its learner.
 
 ## Cause
 

@@ -154,6 +154,11 @@ class RestoredMajorityTest {
     assertThat(restoreAfterReplacement(3, NodeSet.of(A, B, 3), 3)).containsOnly(3);
   }
 
+  @Test
+  void newestRunningBackupWinsIfItsNodeIsALearner() throws IOException {
+    assertThat(restoreAfterReplacement(3, NodeSet.of(A, B, C), 3)).containsOnly(3);
+  }
+
   /** Expected failure (replaced-only-voter-ignores-newest-backup): B must lead, but A does. */
   @Test
   void newestRunningBackupWinsAgainstReplacedOnlyVoter() throws IOException {
@@ -171,7 +176,9 @@ class RestoredMajorityTest {
       for (int nodeId = 0; nodeId < initialCount; nodeId++) {
         TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
       }
-      cluster.awaitResult(cluster.getNode(A).changeVoters(voters));
+      RaftNode leader = cluster.getNode(A);
+      cluster.awaitResult(
+          voters.contains(newestId) ? leader.changeVoters(voters) : leader.addLearner(newestId));
       cluster.runFor(1000);
       TestFiles.copyTree(cluster.getDirectory(newestId), directory.resolve("backup-" + newestId));
       int[] restoredIds =
@@ -185,6 +192,8 @@ class RestoredMajorityTest {
           cluster.startNode(nodeId, StartMode.TRUSTED);
         }
         leaderIds.add(cluster.awaitLeader());
+        cluster.runFor(1000);
+        cluster.writeText("b");
         IntStream.of(restoredIds).forEach(cluster::stopNode);
       }
     }

@@ -1,0 +1,18 @@
+# A full restore discarded the newest backup if its node was a learner
+
+- State: fixed
+- Found by: an independent model tester
+- Test: `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeIsALearner`
+
+## Symptom
+
+Three voters with older backups elected a leader, although a trusted learner with a newer one ran.
+
+## Cause
+
+No candidate asks a learner, and a learner neither campaigned nor announced its log.
+
+## Fix
+
+A trusted learner does both, and retires once it has replicated its log.
+It cannot lead a group of one voter, which [leads alone](replaced-only-voter-ignores-newest-backup.md).
