@@ -7,6 +7,7 @@
 ## Symptom
 
 The voters changed from A to B and C. A was trusted on a backup from before that, while B ran on a newer one. A led alone, without the newer writes.
+A and B did the same after a change from A, B and C to C, D and E.
 By the code, an only voter also ignores the newer backup of its learner.
 
 ## Cause

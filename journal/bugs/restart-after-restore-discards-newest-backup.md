@@ -15,7 +15,4 @@ The rule that protects the newest log held only in the process that was started 
 ## Fix
 
 A trusted start saves a term far above that of the last entry. The rule now holds for every node with such a term, until it knows a leader.
-No stored format changes.
-
-With an election timeout of 150 ms, a former only voter's plain start still led before its port was bound, so that the newest backup was
-[not heard](late-newest-backup-is-discarded.md). The server's manual allows a plain start only after the first read.
+No stored format changes. [Two cases](restarted-newest-backup-is-discarded.md) remain.
