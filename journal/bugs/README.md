@@ -16,6 +16,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | open | `known-bugs/environment-variable-breaks-replay/repro` |
 | [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | open | `AbandonedBranchTest.laterRestoreOutranksEarlierRestoreAfterFastClock` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
+| [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | open | none yet; the tester's script showed it |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | open | `known-bugs/late-newest-backup-is-discarded/repro` |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | open | `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
@@ -41,6 +42,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | open | `known-bugs/sweep-depends-on-restart-timing/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
+| [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | open | none yet; the tester's script showed it |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
 | [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
@@ -117,6 +119,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`, `TraceDirectoryTest.skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros` |
 | [A stop on a damaged disk that 0.3.0 recorded was a violation](damage-stop-of-earlier-release-is-violation.md) | fixed | `DamageStopMigrationTest` |
 | [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [`postgres.damaged` was deleted although the clone fitted](damaged-directory-deleted-despite-space.md) | fixed | none in the project; the tester's script, which needs mounts, passes |
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
 | [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
 | [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVoterOrLearnerIsAbandoned` |
@@ -455,6 +458,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
 | [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | `StoreRestoreCheck.promotesNoSuspectDirectoryBesideTrustedMembers` |
+| [A member cloned twice after an interrupted rewind of a suspect directory](suspect-marker-survives-discard.md) | fixed | `StoreCloneCheck.deletesDamagedDirectoryOnFullDisk` |
 | [A sweep was inconclusive if a damaged node rightly refused to start](sweep-after-damage-is-inconclusive.md) | fixed | `SweepTotalsTest.excusedRefusalToStartDecidesACrashPoint` |
 | [A sweep called a crash point correct whose disk was never recovered](sweep-counts-replaced-disk-as-recovery.md) | fixed | `SweepTotalsTest.crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |

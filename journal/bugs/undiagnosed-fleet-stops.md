@@ -13,6 +13,7 @@ A load test of an earlier design stopped after 578 s. A campaign on a faulty lib
 
 Unknown; no logs were kept. The code of the second was [replaced](../task-leases.md). The first may only have been slow.
 So may the third: one Shrink task [can take minutes](costly-attribution-delays-report.md), and its upload waits 60 s for a silent coordinator.
+A campaign that stood at 100 runs for three minutes on an overloaded machine was in its second task. Repeated, that task took 74 s of CPU, and its successors 6 s.
 A review of the leases, transfers and run bounds found no wait without an end.
 
 Later bugs stop a fleet too, but none is a proven cause:

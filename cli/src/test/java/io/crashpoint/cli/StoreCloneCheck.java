@@ -113,6 +113,7 @@ final class StoreCloneCheck {
       store.killMembers(roles.asynchronous());
       Path memberDirectory = directory.resolve("store-" + roles.asynchronous());
       Files.delete(memberDirectory.resolve("postgres/global/pg_control"));
+      Files.createFile(memberDirectory.resolve("postgres.suspect"));
       new Launcher(directory).writeFile("bin/df", "#!/bin/sh\necho Avail; echo 0\n");
       store.runShell("chmod 755 bin bin/df");
       store.startMembers(roles.asynchronous());
@@ -120,6 +121,7 @@ final class StoreCloneCheck {
       TestFleet.waitUntil(
           "postgres.damaged is deleted",
           () -> Files.notExists(memberDirectory.resolve("postgres.damaged")));
+      assertThat(memberDirectory.resolve("postgres.suspect")).doesNotExist();
       store.queryPrimary("ALTER ROLE replicator LOGIN");
       store.waitUntilReady();
       store.commitAndAudit();
