@@ -30,7 +30,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedOnlyVoter` |
-| [A plain start before a restored cluster's first commit can discard the newest backup](restarted-newest-backup-is-discarded.md) | open | none yet |
+| [A plain start before a restored cluster's first commit can discard the newest backup](restarted-newest-backup-is-discarded.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit` |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: an independent model tester
-- Test: none yet
+- Test: `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit`
 
 ## Symptom
 

@@ -149,6 +149,28 @@ class RestoredMajorityTest {
     }
   }
 
+  /** Expected failure (restarted-newest-backup-is-discarded): neither A nor B may win a term. */
+  @Test
+  void newestRunningBackupWinsAfterRestartBeforeItsFirstCommit() throws IOException {
+    try (TestCluster cluster = restoreSuccessiveBackups(3)) {
+      cluster.setMessageFilter(message -> !(message.body() instanceof Message.AppendRequest));
+      cluster.startNode(C, StartMode.TRUSTED);
+      cluster.startNode(A, StartMode.TRUSTED);
+      assertThat(cluster.awaitLeader()).isEqualTo(C);
+      cluster.runFor(10);
+      cluster.stopNode(C);
+      cluster.runFor(10);
+      TestCluster.Member newest = cluster.startNode(C);
+      cluster.runFor(20);
+      newest.logDelayMillis = 500;
+      cluster.wallClockOffsetMillis = 10_000;
+      cluster.startNode(B, StartMode.TRUSTED);
+      cluster.runFor(1000);
+
+      assertThat(MAJORITY).anyMatch(nodeId -> !cluster.getMember(nodeId).wonTerms.isEmpty());
+    }
+  }
+
   @Test
   void newestRunningBackupWinsAgainstReplacedVoter() throws IOException {
     assertThat(restoreAfterReplacement(3, NodeSet.of(A, B, 3), 3)).containsOnly(3);
@@ -157,6 +179,12 @@ class RestoredMajorityTest {
   @Test
   void newestRunningBackupWinsIfItsNodeIsALearner() throws IOException {
     assertThat(restoreAfterReplacement(3, NodeSet.of(A, B, C), 3)).containsOnly(3);
+  }
+
+  /** Expected failure (only-voter-ignores-newest-backup-of-learner): B must lead, but A does. */
+  @Test
+  void newestRunningBackupWinsIfItsNodeIsALearnerOfAnOnlyVoter() throws IOException {
+    assertThat(restoreAfterReplacement(1, NodeSet.of(A), B)).containsOnly(A);
   }
 
   /** Expected failure (replaced-only-voter-ignores-newest-backup): B must lead, but A does. */
