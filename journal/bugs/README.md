@@ -13,6 +13,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
 | [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
+| [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | open | `known-bugs/environment-variable-breaks-replay/repro` |
 | [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | open | `AbandonedBranchTest.laterRestoreOutranksEarlierRestoreAfterFastClock` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
@@ -125,6 +126,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVoterOrLearnerIsAbandoned` |
 | [The deciding case passed a library that serves during its recovery](deciding-case-passes-service-during-recovery.md) | fixed | `DecidingCaseIT.mutantIsCaughtWithAnotherTiming` |
 | [`DeclaredStore` lost flushed calls after a failed sync](declared-store-drops-flushed-calls.md) | fixed | `DeclaredStoreTest.keepsACallThatIsFlushedAfterAFailure` |
+| [With a long log retention, a leader that refuses every large command passed](default-retention-hides-refused-size.md) | fixed | `MissedBugsIT.reportsRefusedSizeWithLongRetention` |
 | [Rewriting changed the default `serialVersionUID`](default-serial-version-hides-upgrade-bug.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
@@ -302,7 +304,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
 | [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
+| [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `ClusterRunTest.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
+| [The checker's own writes filled a log quota, which got `no-progress`](only-voter-quota-with-large-values-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [An only voter that refuses every large command passes](only-voter-refuses-large-command-passes.md) | fixed | `MissedBugsIT.judgesOnlyVoterThatRefusesLargeCommand` |
 | [A constant of another enum that an enum registers is lost](other-enums-constant-is-lost.md) | fixed | `RealJvmComparisonTest.reportsEscapeIfEnumRegistersConstantOfOtherEnum` |
 | [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |

@@ -15,6 +15,6 @@
 ## Fix
 
 After the first refusals, the check writes past the target's `LogRetention`, and repeats its snapshot request until one is saved.
-Only a leader that then refuses for another whole bound is compared with its successor. One that saves no such snapshot within the bound is not judged.
+Only a leader that then refuses for another whole bound is compared with its successor. One that saves no such snapshot within the bound was not judged, which [hid a bug](default-retention-hides-refused-size.md).
 
 The default campaign with the seed 5 still reports `pending-byte-count-leaks`, in 128 runs.

@@ -17,7 +17,7 @@ Each has its own, below. Only the first had a patch, so the others were written 
 
 ## Fix
 
-**A snapshot request is acknowledged early: fixed.** The adapter reported only that the request completes. Its success promises that the
+**A snapshot request is acknowledged early: found, unless [the log is intact](early-snapshot-acknowledgement-still-passes.md).** The adapter reported only that the request completes. Its success promises that the
 entries committed at the request are durable. The bundled library's adapter now reports that as `log_durable`, unless a snapshot's notice covers them.
 The default campaign gives `durable-entry-lost` after 20, 1 and 7 runs, with the seeds 11 to 13. The good library never caused the
 claim in 8,000 runs. The test is `MissedBugsIT.reportsSnapshotRequestThatSucceedsBeforeItsEntriesAreDurable`. The other adapters are unchanged.

@@ -60,6 +60,14 @@ class MissedBugsIT {
               {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}, {settle_majority: [C, D]}]
             """),
         new Case(
+            "early-snapshot-acknowledgement-still-passes",
+            "kinds/snapshot-request-acknowledged-early",
+            """
+            scenario_seed: 1,
+            steps: [{elect: A}, {write: 3}, {catch_up: B}, {wait: 1s}, {crash: {nodes: B, at_call: 1}},
+              {snapshot: {nodes: B, wait: false}}, {wait: 1s}]
+            """),
+        new Case(
             "planted-bugs-survive",
             "kinds/stop-leaves-files-open",
             "steps: [{elect: A}, {write: 3}, {stop: B}]"));
@@ -153,6 +161,37 @@ class MissedBugsIT {
 
     assertThat(runScript(script, Launcher.buildMutant("legal/retained-log-quota")).verdict())
         .isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        scenario_seed: 1, library: {retained_entries: 2},
+        steps: [{write: 5}, {write_sized: {bytes: 3MiB}}, {write_sized: {bytes: 3MiB, optional: true}}]
+        """,
+        """
+        scenario_seed: 350895338437738, library: {retained_entries: 4}, traffic: {keys: 1, value_bytes: 30KB},
+        steps: [{write: 7}, {write_sized: {bytes: 4146304, optional: true}}]
+        """
+      })
+  void acceptsOnlyVoterWithLogQuota(String script) {
+    String settings = "cluster: {voters: 1}, snapshot: {interval: 1}, ";
+    Path library = Launcher.buildMutant("legal/retained-log-quota");
+
+    assertThat(runScript(settings + script, library).verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void reportsRefusedSizeWithLongRetention() {
+    String script =
+        """
+        scenario_seed: 1, library: {retained_entries: 10000},
+        steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]
+        """;
+    Path mutant = Launcher.buildMutant("reported-5/pending-byte-count-leaks");
+
+    assertThat(runScript(script, mutant).verdict()).isEqualTo(Verdict.VIOLATION);
   }
 
   @ParameterizedTest

@@ -1,15 +1,17 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.Command;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
 
@@ -20,11 +22,18 @@ import java.util.function.BooleanSupplier;
 final class LargeCommandCheck {
   private static final int REPLY_ELECTION_TIMEOUTS = 4;
   private static final int HANDOVER_ELECTION_TIMEOUTS = 20;
+  private static final int SMALL_COMMAND_BYTES =
+      Command.getHeaderBytes(WorkloadDriver.KEY) + Long.BYTES;
+  private static final int MAX_SMALL_ENTRY_BYTES = 128;
+  private static final int COMPACTION_BATCH_COUNT = 1000;
+  private static final int MAX_BATCH_WRITE_COUNT = 16;
+  private static final String PROBLEM =
+      "an idle leader accepted no command of a size that its successor accepted";
 
   private final RunContext context;
   private final Cluster cluster;
   private final Clients clients;
-  private final TraceValidator validator;
+  private final Recorder recorder;
   private final LivenessCheck liveness;
   private long pollCount;
   private boolean pending;
@@ -34,12 +43,12 @@ final class LargeCommandCheck {
       RunContext context,
       Cluster cluster,
       Clients clients,
-      TraceValidator validator,
+      Recorder recorder,
       LivenessCheck liveness) {
     this.context = context;
     this.cluster = cluster;
     this.clients = clients;
-    this.validator = validator;
+    this.recorder = recorder;
     this.liveness = liveness;
   }
 
@@ -48,20 +57,41 @@ final class LargeCommandCheck {
     if (leader == null || context.queue().isHalted()) {
       return;
     }
-    int commandBytes =
-        clients.pollFailedCommandBytes(leader.getRunningTarget().getSizeLimits().maxCommandBytes());
-    if (commandBytes > 0
-        && !canLimitsDiffer()
-        && isAlwaysRefused(leader, commandBytes, timeoutMicros)
-        && compactLog(leader, timeoutMicros)
-        && isAlwaysRefused(leader, commandBytes, timeoutMicros)
-        && !leader.wasIoErrorInjected()
-        && isAcceptedBySuccessor(leader, commandBytes)) {
-      liveness.reportStall(
-          leader,
-          "an idle leader accepted no command of a size that its successor accepted",
-          timeoutMicros);
+    int maxCommandBytes = leader.getRunningTarget().getSizeLimits().maxCommandBytes();
+    int commandBytes = clients.pollFailedCommandBytes(maxCommandBytes);
+    if (commandBytes == 0
+        || canLimitsDiffer()
+        || !isAlwaysRefused(leader, commandBytes, timeoutMicros)) {
+      return;
     }
+    long retainedCount = getRetainedCount(leader);
+    boolean compacted = compactLog(leader, retainedCount, timeoutMicros);
+    // A quota counts the small entries that the leader now retains, which its successor may lack.
+    long retainedBytes = Math.min(retainedCount, maxCommandBytes) * MAX_SMALL_ENTRY_BYTES;
+    int successorBytes = (int) Math.min(commandBytes + retainedBytes, maxCommandBytes);
+    if (!isAlwaysRefused(leader, commandBytes, timeoutMicros)
+        || leader.wasIoErrorInjected()
+        || !isAcceptedBySuccessor(leader, successorBytes)) {
+      return;
+    }
+    if (compacted) {
+      liveness.reportStall(leader, PROBLEM, timeoutMicros);
+    } else {
+      recorder
+          .getStatistics()
+          .setUndecidedStall(
+              PROBLEM
+                  + ", but it saved no snapshot that frees its earlier entries, which a quota may count; lower the library's log retention");
+    }
+  }
+
+  private static long getRetainedCount(ClusterNode leader) {
+    Incarnation incarnation = leader.findIncarnation();
+    LogRetention retention =
+        incarnation == null
+            ? null
+            : leader.getRunningTarget().getLogRetention(incarnation.getSettings());
+    return retention == null ? 0 : retention.entryCount();
   }
 
   private boolean canLimitsDiffer() {
@@ -91,28 +121,28 @@ final class LargeCommandCheck {
   }
 
   /**
-   * Writes and requests snapshots until {@code leader} need retain none of its present entries,
-   * which a quota may count and a successor may lack. Returns false after {@code timeoutMicros}.
+   * Writes small commands and requests snapshots until {@code leader} need retain none of its
+   * present entries, which a quota may count and a successor may lack. Returns false after {@code
+   * timeoutMicros}.
    */
-  private boolean compactLog(ClusterNode leader, long timeoutMicros) {
-    Incarnation incarnation = leader.findIncarnation();
-    LogRetention retention =
-        incarnation == null
-            ? null
-            : leader.getRunningTarget().getLogRetention(incarnation.getSettings());
-    long requiredIndex =
-        leader.getAppliedCommandIndex() + (retention == null ? 0 : retention.entryCount());
+  private boolean compactLog(ClusterNode leader, long retainedCount, long timeoutMicros) {
+    long requiredIndex = leader.getAppliedCommandIndex() + retainedCount;
+    long batchWriteCount =
+        Math.min(1 + retainedCount / COMPACTION_BATCH_COUNT, MAX_BATCH_WRITE_COUNT);
     Runnable request =
         () -> {
           if (leader.getAppliedCommandIndex() <= requiredIndex) {
-            clients.callLeader(false);
+            for (int index = 0; index < batchWriteCount; index++) {
+              clients.writeOnce(leader, SMALL_COMMAND_BYTES, success -> {});
+            }
           } else {
             leader.submitCall(TargetNode::requestSnapshot);
           }
         };
     boolean compacted =
         liveness.waitUntil(
-            () -> validator.getNodeView(leader.getId()).snapshotIndex() > requiredIndex,
+            () ->
+                recorder.getValidator().getNodeView(leader.getId()).snapshotIndex() > requiredIndex,
             request,
             timeoutMicros);
     // The leader is idle again only after the replies to these writes.
