@@ -117,6 +117,14 @@ def remove_control_file_first(remove_data_directory: Method, server: Postgresql)
     remove_data_directory(server)
 
 
+def set_parent_death_signal(call: Method, executor: CancellableSubprocess, command: list[str],
+                            *arguments: Any, **options: Any) -> Any:
+    """pg_rewind and pg_basebackup open files by path, so one that outlived Patroni would write into the next clone."""
+    if Path(command[0]).name in ("pg_rewind", "pg_basebackup"):
+        command = ["setpriv", "--pdeathsig=KILL", *command]
+    return call(executor, command, *arguments, **options)
+
+
 def clone_atomically(call: Method, executor: CancellableSubprocess, command: list[str], *arguments: Any, **options: Any) -> Any:
     """The control file of a clone can be durable before its tables and its log. Only the exit status proves it complete."""
     if Path(command[0]).name != "pg_basebackup":
@@ -155,6 +163,8 @@ if __name__ == "__main__":
     wrap_method(ConfigHandler, "primary_conninfo_params", rename_rewound_standby)
     wrap_method(ConfigHandler, "format_dsn", add_keepalives)
     wrap_method(Postgresql, "remove_data_directory", remove_control_file_first)
+    # The later wrapper runs first, so clone_atomically sees the original command.
+    wrap_method(CancellableSubprocess, "call", set_parent_death_signal)
     wrap_method(CancellableSubprocess, "call", clone_atomically)
     wrap_method(PatroniLogger, "shutdown", stop_logger)
     PROMOTION_MARKER.unlink(missing_ok=True)

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: none in the project; the tester's script, which needs mounts, passes
+- Test: `StoreCloneCheck.countsPartialCloneAsAvailableSpace`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: an independent model tester of the fixes
-- Test: none yet; the tester's script showed it
+- Test: `StoreRewindCheck.rewindsOrFreesSpaceForClone`, an expected failure
 
 ## Symptom
 
@@ -15,4 +15,7 @@ The rewind [waits for the clone](unfinished-clone-permits-rewind.md). The clone 
 
 ## Fix
 
-None was tried yet. The first wait is kept, because the bug that it fixes lost data.
+None. The second copy of a commit is either in the former primary's log or in `postgres.damaged`, whose server cannot report what it holds.
+The rewind destroys the first, and the deletion destroys the second. Either can leave a commit on the primary's disk alone, so both waits stay.
+
+An operator ends the wait by moving `postgres.damaged` to another disk, or by adding space.

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: an independent model tester of the fixes
-- Test: none yet; the tester's script showed it
+- Test: `StoreRewindCheck.rewindsOneOfTwoDivergedMembers`, an expected failure
 
 ## Symptom
 
@@ -15,4 +15,10 @@ The third was elected, but committed nothing in 150 s.
 
 ## Fix
 
-None was tried yet. The member on the earlier timeline could be rewound first, while the other keeps its copy of every commit.
+None. An attempt let a member rewind if a trusted standby was on a later timeline. The tester's script then passed, but the change was dropped:
+
+- A later timeline does not prove that the standby has the member's commits. It may be an abandoned branch.
+- `monitor-member` clones a standby whose log the primary has removed. During the other's rewind, only the primary would have the commits.
+- It does not help two members on one timeline, which the test shows, nor a standby whose server Patroni keeps stopped until its rewind.
+
+The first two points come from reading the code, and could lose data. The wait loses none.

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the stages of a member's clone. It needs the packages that .ci/fleet installs. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -101,6 +103,69 @@ final class StoreCloneCheck {
     assertThat(directory.resolve("postgres")).doesNotExist();
     launcher.runProcess(List.of("bash", "-c", script, "0")).assertStatus(0);
     assertThat(directory.resolve("postgres/global/pg_control")).exists();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_rewind", "pg_basebackup"})
+  void setsParentDeathSignal(String programName) throws Exception {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(programName, "#!/bin/sh\nmkdir postgres.new\nexec setpriv --dump\n");
+    launcher.writeFile(
+        "run_program.py",
+        """
+        import runpy, sys
+        import patroni.__main__
+        from patroni.postgresql.cancellable import CancellableSubprocess
+
+        patroni.__main__.main = lambda: sys.exit(CancellableSubprocess().call([sys.argv[1]]))
+        runpy.run_path("config/patroni_main.py", run_name="__main__")
+        """);
+    String script =
+        "install -D -t config $1; chmod +x $0; $(sed -n '1s/^#!//p' $(command -v patroni)) run_program.py ./$0";
+    List<String> command =
+        List.of("bash", "-c", script, programName, TestStore.locateScript("patroni_main.py"));
+    assertThat(launcher.runProcess(command).assertStatus(0).output())
+        .contains("Parent death signal: KILL");
+  }
+
+  @Test
+  void rejectsCopyOfInterruptedRewindButNotBackup() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.stopMember(0);
+      String script = TestStore.locateScript("check-data-directory");
+      store.runShell(script + " store-0/postgres --before-rewind");
+      // cp -r changes both the identity and the file metadata.
+      store.runShell("cp -r store-0 backup && " + script + " backup/postgres");
+      for (String path : List.of("crashpoint.identity", "base/1/pg_filenode.map", "pg_xact/0000")) {
+        store.runShell(
+            "rm -rf copy && cp -a store-0 copy && truncate -c -s 0 copy/postgres/" + path);
+        // pg_rewind modifies base first.
+        store.runShell("touch copy/postgres/base/1/pg_filenode.map");
+        store.runShell(script + " copy/postgres; (($? == 3))");
+      }
+    }
+  }
+
+  @Test
+  void countsPartialCloneAsAvailableSpace() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.runShell(
+          """
+          source %s
+          load_store config/store
+          source <(sed -n '/^lacks_space_for_clone()/,/^}/p' $deploy_directory/run-patroni)
+          df() { echo 0; }
+          lacks_space_for_clone
+          mkdir postgres.new
+          truncate -s 1G postgres.new/sparse-table
+          ! lacks_space_for_clone
+          """
+              .formatted(TestStore.locateScript("common.sh")));
+    }
   }
 
   @Test

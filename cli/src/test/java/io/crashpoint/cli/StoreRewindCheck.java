@@ -160,6 +160,68 @@ final class StoreRewindCheck {
     }
   }
 
+  @Test
+  void rewindsOneOfTwoDivergedMembers() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = killStoreAfterFailover(store);
+      store.runShell(
+          TestStore.formatSnapshotCommand("store-" + roles.primary(), "old")
+              + " && rm -r store-%1$d/postgres && mv old/postgres store-%1$d"
+                  .formatted(roles.asynchronous()));
+      store.startMembers(0, 1, 2);
+      store.waitForLog(roles.primary(), "the rewind waits");
+      store.waitForLog(roles.asynchronous(), "the rewind waits");
+      ExpectedFailure.expectFailure(
+          "two-diverged-members-deadlock",
+          "the rewind waits",
+          () ->
+              store.runShell(
+                  formatRewindCheck(roles.primary())
+                      + " || "
+                      + formatRewindCheck(roles.asynchronous())));
+    }
+  }
+
+  @Test
+  void rewindsOrFreesSpaceForClone() throws Exception {
+    try (TestStore store = new TestStore(directory, 3)) {
+      Roles roles = killStoreAfterFailover(store);
+      Path memberDirectory = directory.resolve("store-" + roles.asynchronous());
+      Files.delete(memberDirectory.resolve("postgres/global/pg_control"));
+      // A regular file at this path makes each clone fail, as on a full disk.
+      Files.createFile(memberDirectory.resolve("postgres.new"));
+      new Launcher(directory).writeFile("bin/df", "#!/bin/sh\necho Avail; echo 0\n");
+      store.runShell("chmod 755 bin bin/df");
+      store.startMembers(0, 1, 2);
+      store.waitForLog(roles.primary(), "the rewind waits");
+      store.waitForLog(roles.asynchronous(), "postgres.new\": Not a directory");
+      ExpectedFailure.expectFailure(
+          "full-disk-clone-and-rewind-deadlock",
+          "the rewind waits",
+          () ->
+              store.runShell(
+                  "%s || test ! -e %s/postgres.damaged"
+                      .formatted(formatRewindCheck(roles.primary()), memberDirectory)));
+    }
+  }
+
+  private static String formatRewindCheck(int index) {
+    return "(cd store-%d && bash %s ../config/store)"
+        .formatted(index, TestStore.locateScript("check-rewind"));
+  }
+
+  /**
+   * Returns the roles before the failover. The new timeline ends in a later segment than the old
+   * one.
+   */
+  private static Roles killStoreAfterFailover(TestStore store) throws Exception {
+    Roles roles = replacePrimary(store);
+    store.queryPrimary("SELECT pg_switch_wal()");
+    store.commitArtifacts();
+    store.killMembers(roles.synchronous(), roles.asynchronous());
+    return roles;
+  }
+
   /** Kills the primary with log that no standby has, and returns the roles before that. */
   private static Roles replacePrimary(TestStore store) throws Exception {
     Roles roles = store.startStore();
