@@ -210,6 +210,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A hung or full disk on the primary stopped the store](hung-primary-disk-stops-store.md) | fixed | `StoreFailoverCheck.replacesPrimaryThatCannotWrite`, `HealthTest.failsWhileLedgerReadsButCannotWrite` |
 | [With a hung trace disk, a node does not stop on SIGTERM](hung-trace-disk-blocks-exit.md) | fixed | `TraceRecorderTest.stopsWaitingForBlockedOutput` |
 | [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode`, `passesApplyThatLooksUpIdentityHashCodeInStaticTable` |
+| [Idle connections keep their last responses, and the node runs out of heap](idle-connections-retain-responses.md) | fixed | `HttpConnectionTest.idleConnectionRetainsNoResponse`, `errorResponseTruncatesLongMessage` |
 | [A saved finding made the repaired library inconclusive](idle-crash-step-blocks-fixed.md) | fixed | `FindingEvidenceIT.aStepThatInjectsNothingOnTheFaultyBuildIsNotRequiredOfTheFixedOne` |
 | [Idle forwarding connections use up the leader's limit](idle-forwarding-connections-block-leader.md) | fixed | `HttpApiIT.leavesConnectionsOfLeaderFreeAfterForwardedBurst` |
 | [The stub management beans failed a correct library](idle-management-beans-fail-correct-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |

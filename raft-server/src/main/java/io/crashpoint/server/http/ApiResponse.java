@@ -32,8 +32,9 @@ record ApiResponse(int status, String contentType, byte[] body, @Nullable String
     return new ApiResponse(status, "application/octet-stream", value, null);
   }
 
+  /** Truncates {@code message}: it may quote the request, and no limit counts unread responses. */
   static ApiResponse createError(int status, @Nullable String message) {
-    return createJson(status, createObject().put("error", message));
+    return createJson(status, createObject().put("error", String.format("%.1000s", message)));
   }
 
   FullHttpResponse createMessage(boolean keepAlive, boolean bodyIncluded) {

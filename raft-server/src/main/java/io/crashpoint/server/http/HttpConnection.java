@@ -59,7 +59,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable Future<?> progressTimer;
 
   /** A request counts in {@link #limits} until this completes, even if its client disconnects. */
-  private CompletableFuture<?> apiCall = CompletableFuture.completedFuture(null);
+  private CompletableFuture<Void> apiCall = CompletableFuture.completedFuture(null);
 
   HttpConnection(
       Function<ApiRequest, CompletableFuture<ApiResponse>> api,
@@ -185,14 +185,14 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     } else if (reader.isComplete()) {
       state = State.RESPONDING;
       cancelTimer();
-      CompletableFuture<ApiResponse> call = api.apply(reader.createRequest());
-      apiCall = call;
-      call.thenAccept(
-          response ->
-              runInState(
-                  context,
-                  State.RESPONDING,
-                  () -> sendResponse(context, response, reader.allowsNextRequest())));
+      apiCall =
+          api.apply(reader.createRequest())
+              .thenAccept(
+                  response ->
+                      runInState(
+                          context,
+                          State.RESPONDING,
+                          () -> sendResponse(context, response, reader.allowsNextRequest())));
     } else {
       if (reader.takeContinueExpectation()) {
         context.writeAndFlush(

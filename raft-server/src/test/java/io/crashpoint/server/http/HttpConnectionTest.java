@@ -9,12 +9,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -196,6 +198,31 @@ class HttpConnectionTest {
   }
 
   @Test
+  void idleConnectionRetainsNoResponse() {
+    List<WeakReference<ApiResponse>> responses = new ArrayList<>();
+    EmbeddedChannel client =
+        createChannel(
+            request -> {
+              ApiResponse response = ApiResponse.createValue(200, new byte[1]);
+              responses.add(new WeakReference<>(response));
+              return CompletableFuture.completedFuture(response);
+            });
+    sendText(client, formatRequest("/a", "", "x"));
+    assertThat(readStatuses(client)).containsExactly(200);
+
+    System.gc();
+
+    assertThat(responses.get(0).get()).isNull();
+    assertThat(client.isOpen()).isTrue();
+  }
+
+  @Test
+  void errorResponseTruncatesLongMessage() {
+    ApiResponse response = ApiResponse.createError(400, "unexpected " + "\1".repeat(65_536));
+    assertThat(response.body()).hasSizeLessThan(8192).asString().contains("unexpected");
+  }
+
+  @Test
   void abortedRequestKeepsPermitUntilItIsAnswered() {
     String request = formatRequest("/" + "a".repeat(5000), "", "x");
     sendText(channel, request.substring(0, 500));
@@ -263,11 +290,13 @@ class HttpConnectionTest {
   }
 
   private EmbeddedChannel createChannel() {
+    return createChannel(this::handleRequest);
+  }
+
+  private EmbeddedChannel createChannel(Function<ApiRequest, CompletableFuture<ApiResponse>> api) {
     EmbeddedChannel created = new EmbeddedChannel();
     created.freezeTime();
-    created
-        .pipeline()
-        .addLast(new HttpConnection(this::handleRequest, authenticator, limits, () -> {}));
+    created.pipeline().addLast(new HttpConnection(api, authenticator, limits, () -> {}));
     return created;
   }
 
