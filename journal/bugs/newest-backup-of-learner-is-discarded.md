@@ -15,4 +15,4 @@ No candidate asks a learner, and a learner neither campaigned nor announced its 
 ## Fix
 
 A trusted learner does both, and retires once it has replicated its log.
-It cannot lead a group of one voter, which [leads alone](replaced-only-voter-ignores-newest-backup.md).
+Later fixes cover [a group of one voter](only-voter-ignores-newest-backup-of-learner.md) and [a deposed learner](deposed-learner-backup-is-discarded.md).

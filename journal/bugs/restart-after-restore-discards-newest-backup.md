@@ -15,4 +15,4 @@ The rule that protects the newest log held only in the process that was started 
 ## Fix
 
 A trusted start saves a term far above that of the last entry. The rule now holds for every node with such a term, until it knows a leader.
-No stored format changes. [Two cases](restarted-newest-backup-is-discarded.md) remain.
+No stored format changes. [Two cases](restarted-newest-backup-is-discarded.md) were fixed later.

@@ -1,22 +1,24 @@
-# A plain start before a restored cluster's first commit can discard the newest backup
+# A plain start before a restored cluster's first commit discarded the newest backup
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit`
+- Test: `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit`, `KeyValueNodeTest`
 
 ## Symptom
 
-Both cases depart from the server's manual, which allows a plain start only after the first read.
-
 1. The newest backup was elected, killed before its first commit, and started without options on a slow disk. The older two then elected a leader.
-2. With an election timeout of 150 ms, a former only voter was restarted without options, and led alone on its older backup.
+2. With an election timeout of 150 ms, a former only voter was restarted without options, and led alone on its older backup
+   (reported as restarted-only-voter-ignores-newest-backup).
 
 ## Cause
 
-1. Announcements begin only if the log has no entry from after the restore.
-2. Only a trusted server delays its recovery until its port is bound.
+1. Announcements began only if the log had no entry from after the restore.
+2. Only a trusted server delayed its recovery until its port was bound.
 
 ## Fix
 
-None was tried. Announcements could begin whenever no such entry is committed, and every start could wait for its port.
-Both changes would also affect ordinary restarts.
+1. Every node whose term shows a trusted start announces its log, until it knows an entry from after that start to be committed.
+   A group that was never trusted sends no announcement, and only a node that waits for a restore's election acts on one.
+2. Every server begins its recovery once its port is bound. The two no longer overlap, so a start takes slightly longer.
+
+A [restarted learner](restarted-learner-backup-is-discarded.md) is not covered.

@@ -16,5 +16,5 @@ A request kept its memory reservation until its response was written, for up to 
 
 A complete request frees its memory and its reservation before its response is written.
 
-The first fix closed a connection whose write was blocked for 2 s. That also disconnected steady readers,
+The first fix closed a connection whose write was blocked for 2 s. That also disconnected steady readers (reported as steady-reader-is-disconnected),
 because a full socket becomes writable only after much of its buffer has drained.

@@ -18,6 +18,7 @@ class RestoredMajorityTest {
   private static final int A = 0;
   private static final int B = 1;
   private static final int C = 2;
+  private static final int LEARNER = 3;
   private static final List<Integer> MAJORITY = List.of(A, B);
 
   @TempDir Path directory;
@@ -149,7 +150,6 @@ class RestoredMajorityTest {
     }
   }
 
-  /** Expected failure (restarted-newest-backup-is-discarded): neither A nor B may win a term. */
   @Test
   void newestRunningBackupWinsAfterRestartBeforeItsFirstCommit() throws IOException {
     try (TestCluster cluster = restoreSuccessiveBackups(3)) {
@@ -167,7 +167,10 @@ class RestoredMajorityTest {
       cluster.startNode(B, StartMode.TRUSTED);
       cluster.runFor(1000);
 
-      assertThat(MAJORITY).anyMatch(nodeId -> !cluster.getMember(nodeId).wonTerms.isEmpty());
+      assertThat(MAJORITY).allMatch(nodeId -> cluster.getMember(nodeId).wonTerms.isEmpty());
+      newest.logDelayMillis = 0;
+      cluster.setMessageFilter(message -> true);
+      cluster.awaitText(A, "abbb");
     }
   }
 
@@ -181,16 +184,69 @@ class RestoredMajorityTest {
     assertThat(restoreAfterReplacement(3, NodeSet.of(A, B, C), 3)).containsOnly(3);
   }
 
-  /** Expected failure (only-voter-ignores-newest-backup-of-learner): B must lead, but A does. */
   @Test
   void newestRunningBackupWinsIfItsNodeIsALearnerOfAnOnlyVoter() throws IOException {
-    assertThat(restoreAfterReplacement(1, NodeSet.of(A), B)).containsOnly(A);
+    assertThat(restoreAfterReplacement(1, NodeSet.of(A), B)).containsOnly(B);
+  }
+
+  @Test
+  void newestRunningBackupWinsIfItsLearnerIsDeposed() throws IOException {
+    try (TestCluster cluster = restoreVotersBehindLearner()) {
+      cluster.setMessageFilter(message -> !(message.body() instanceof Message.AppendRequest));
+      List.of(LEARNER, A, B).forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+      assertThat(cluster.awaitLeader()).isEqualTo(LEARNER);
+      cluster.wallClockOffsetMillis = 10_000;
+      cluster.startNode(C, StartMode.TRUSTED);
+      cluster.runFor(1000);
+      cluster.setMessageFilter(message -> true);
+
+      cluster.awaitText(A, "ab");
+    }
+  }
+
+  /** Expected failure (restarted-learner-backup-is-discarded): the learner must lead. */
+  @Test
+  void newestRunningBackupWinsAfterRestartOfItsLearner() throws IOException {
+    try (TestCluster cluster = restoreVotersBehindLearner()) {
+      cluster.startNode(LEARNER, StartMode.TRUSTED);
+      cluster.waitUntilConfirmed(LEARNER);
+      cluster.stopNode(LEARNER);
+      cluster.runFor(10);
+      cluster.startNode(LEARNER);
+      List.of(A, B, C).forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+
+      assertThat(cluster.awaitLeader()).isNotEqualTo(LEARNER);
+    }
+  }
+
+  /** Returns three stopped voters that lack the last write of their stopped learner. */
+  private TestCluster restoreVotersBehindLearner() throws IOException {
+    List<Integer> voters = List.of(A, B, C);
+    TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 4);
+    for (int nodeId : voters) {
+      TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
+    }
+    cluster.awaitResult(cluster.getNode(A).addLearner(LEARNER));
+    cluster.writeText("b");
+    cluster.awaitText(LEARNER, "ab");
+    IntStream.rangeClosed(A, LEARNER).forEach(cluster::stopNode);
+    cluster.runFor(10);
+    for (int nodeId : voters) {
+      TestFiles.replaceTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
+    }
+    return cluster;
   }
 
   /** Expected failure (replaced-only-voter-ignores-newest-backup): B must lead, but A does. */
   @Test
   void newestRunningBackupWinsAgainstReplacedOnlyVoter() throws IOException {
     assertThat(restoreAfterReplacement(1, NodeSet.of(B, C), B)).containsOnly(A);
+  }
+
+  /** Expected failure (replaced-only-voter-ignores-newest-backup): neither A nor B may lead. */
+  @Test
+  void newestRunningBackupWinsAgainstReplacedMajority() throws IOException {
+    assertThat(restoreAfterReplacement(2, NodeSet.of(C, 3), C)).isSubsetOf(MAJORITY);
   }
 
   /**

@@ -54,10 +54,8 @@ public final class KeyValueNode {
       PeerSender sender) {
     this.recorder = recorder;
     protocolExecutor = new SerialExecutor("protocol", failure::complete);
-    if (startMode == StartMode.TRUSTED) {
-      // The wait for a newer backup must not run out before that node can connect.
-      protocolExecutor.execute(portBound::acquireUninterruptibly);
-    }
+    // The wait for a newer backup must not run out before that node can connect.
+    protocolExecutor.execute(portBound::acquireUninterruptibly);
     this.limits = limits;
     transferInterval =
         Duration.ofMillis(TRANSFER_ELECTION_TIMEOUTS * settings.electionTimeoutMillis());
@@ -92,7 +90,7 @@ public final class KeyValueNode {
                 new RecordingObserver(recorder, failure), store.getStateMachine(), copyDetector));
   }
 
-  /** Lets a trusted start proceed. */
+  /** Lets the recovery proceed. */
   public void reportPortBound() {
     portBound.release();
   }
