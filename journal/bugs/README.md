@@ -30,8 +30,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
-| [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedOnlyVoter` |
-| [A plain start before a restored cluster's first commit can discard the newest backup](restarted-newest-backup-is-discarded.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit` |
+| [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedOnlyVoter`, `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedMajority` |
+| [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartOfItsLearner` |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
@@ -132,6 +132,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
 | [A deposed leader confirmed outdated voters](deposed-leader-confirms-stale-voters.md) | fixed | `RequestOutcomeTest.deposedLeaderDoesNotConfirmItsConfiguration` |
+| [A learner's newest backup was discarded if it was deposed before its first commit](deposed-learner-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsLearnerIsDeposed` |
 | [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItIsDeposedBeforeItsFirstCommit` |
 | [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
 | [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |
@@ -306,6 +307,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
 | [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
+| [In a full restore, an only voter discarded the newer backup of its learner](only-voter-ignores-newest-backup-of-learner.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeIsALearnerOfAnOnlyVoter` |
 | [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `ClusterRunTest.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
 | [The checker's own writes filled a log quota, which got `no-progress`](only-voter-quota-with-large-values-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
@@ -375,6 +377,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A plain start right after a full restore discarded the newest backup](restart-after-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeElection` |
 | [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopRightAfterRewind`, `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | `StoreShutdownCheck.stopsPatroniLoggerAfterSigtermDuringLogCall`, `StoreShutdownCheck.clonesMemberWhosePatroniDoesNotExit` |
+| [A plain start before a restored cluster's first commit discarded the newest backup](restarted-newest-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit`, `KeyValueNodeTest` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy`, `trustsCopyOfStoppedServerWithNewTimes` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
