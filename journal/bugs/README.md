@@ -177,6 +177,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
 | [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
 | [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.ignoresEntriesOfAnotherClusterWithoutClusterId`, `DirectoryQuarantineTest` |
+| [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | `OnlyVoterTest.laggingFormerLeaderLearnsOfForwardedChange` |
 | [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.excusesASecondVoteOnlyIfTheCandidateMayHaveAPair` |
 | [A node that was ever one of two voters could vote twice after a lost disk](former-pair-excuses-double-vote.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteAfterAPairHasGrown` |
 | [Below `log`, a former pair of voters excused a second vote](former-pair-excuses-restarted-candidate.md) | fixed | `LostDiskVoteTest.judgesARestartedCandidateByItsRecoveredVoters` |

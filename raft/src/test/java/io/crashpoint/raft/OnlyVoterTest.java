@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,6 +112,20 @@ class OnlyVoterTest {
     cluster.stopNode(A);
     cluster.writeText("b");
     cluster.awaitText(successorId, "ab");
+  }
+
+  @Test
+  void laggingFormerLeaderLearnsOfForwardedChange() {
+    Configuration onlyB = Configuration.ofVoters(NodeSet.of(B));
+    changeVoters(A, B, C);
+    CompletableFuture<Configuration> change = cluster.getNode(A).changeVoters(onlyB.voters());
+    Predicate<Message> isRequest = message -> message.body() instanceof Message.OnlyVoterRequest;
+    cluster.runUntil(() -> !cluster.findMessages(isRequest).isEmpty());
+    cluster.setMessageFilter(message -> message.receiverId() != A);
+    cluster.runFor(2L * TestCluster.SETTINGS.heartbeatIntervalMillis());
+    cluster.setMessageFilter(message -> true);
+
+    assertThat(cluster.awaitResult(change)).isEqualTo(onlyB);
   }
 
   @Test

@@ -50,6 +50,7 @@ final class VoterChangeRouter {
   }
 
   void handleOnlyVoterRequest(Leader leader) {
+    leader.retainFormerMembers();
     if (lastRequestTerm < replica.hardState().getTerm()) {
       changeVoters(leader, NodeSet.of(context.nodeId()), new CompletableFuture<>());
     }
