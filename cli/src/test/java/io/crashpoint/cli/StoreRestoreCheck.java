@@ -438,7 +438,8 @@ final class StoreRestoreCheck {
           directory.resolve("fleet/config/coordinator/database.url"), store.readUrl());
       // With database.url in place, this kind of fleet starts no store of its own.
       fleet.startFleet("sqlite", 1, 1);
-      Process check = fleet.startCampaign(100_000);
+      // A run with a snapshot of gigabytes would make the wait for progress a test of speed.
+      Process check = fleet.startCampaign("runs: 100000\ntraffic: {large_size_percent: 0}");
       fleet.waitForProgress();
       store.copyMember(0);
       fleet.waitForProgress();

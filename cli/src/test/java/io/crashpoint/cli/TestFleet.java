@@ -147,7 +147,11 @@ final class TestFleet implements AutoCloseable {
 
   /** Starts a campaign of {@link #SHORT_TASKS} on the fleet, with its reports in remote/. */
   Process startCampaign(int runCount) throws IOException {
-    getLauncher().writeFile("campaign.yaml", SHORT_TASKS + "runs: " + runCount);
+    return startCampaign("runs: " + runCount);
+  }
+
+  Process startCampaign(String settings) throws IOException {
+    getLauncher().writeFile("campaign.yaml", SHORT_TASKS + settings);
     return startCommand(
         "check", "check", "campaign.yaml", "--output", "remote", "--coordinator", getUrls());
   }
