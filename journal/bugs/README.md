@@ -17,8 +17,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | open | `known-bugs/environment-variable-breaks-replay/repro` |
 | [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | open | `AbandonedBranchTest.laterRestoreOutranksEarlierRestoreAfterFastClock` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
+| [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | open | `RestoredMajorityTest.formerOnlyVoterWaitsForNewestBackupThatListsItAsLearner` |
 | [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | open | `StoreRewindCheck.rewindsOrFreesSpaceForClone`, an expected failure |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | open | `known-bugs/late-newest-backup-is-discarded/repro` |
+| [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | open | `RestoredMajorityTest.onlyVoterServesAfterRestartBesideTrustedLearner` |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | open | `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug` |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
 | [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`; for the fixed part, `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
@@ -63,6 +65,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | `AbandonedBranchTest.laterRestoreOutranksEarlierRestore`, `restoreWithoutTrustedElectionOutranksAbandonedBranch` |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
+| [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | `KeyValueNodeTest.restoredNodeRunsProtocolTasksBeforePortIsBound` |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
@@ -133,6 +136,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
 | [A deposed leader confirmed outdated voters](deposed-leader-confirms-stale-voters.md) | fixed | `RequestOutcomeTest.deposedLeaderDoesNotConfirmItsConfiguration` |
 | [A learner's newest backup was discarded if it was deposed before its first commit](deposed-learner-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsLearnerIsDeposed` |
+| [A pause of the only voter discards its learner's newer backup](deposed-learner-of-only-voter-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfLearnerOfOnlyVoterIsDeposed` |
 | [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItIsDeposedBeforeItsFirstCommit` |
 | [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
 | [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |

@@ -219,10 +219,61 @@ class RestoredMajorityTest {
     }
   }
 
-  /** Returns three stopped voters that lack the last write of their stopped learner. */
+  @Test
+  void newestRunningBackupWinsIfLearnerOfOnlyVoterIsDeposed() throws IOException {
+    try (TestCluster cluster = restoreVotersBehindLearner(List.of(A))) {
+      cluster.setMessageFilter(message -> !(message.body() instanceof Message.AppendRequest));
+      List.of(LEARNER, A).forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+      assertThat(cluster.awaitLeader()).isEqualTo(LEARNER);
+      cluster.runFor(1000);
+      cluster.setMessageFilter(message -> true);
+
+      cluster.awaitText(A, "ab");
+    }
+  }
+
+  /** Expected failure (learner-leader-makes-only-voter-lost): A must become confirmed. */
+  @Test
+  void onlyVoterServesAfterRestartBesideTrustedLearner() throws IOException {
+    try (TestCluster cluster = restoreVotersBehindLearner(List.of(A))) {
+      List.of(LEARNER, A).forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+      cluster.waitUntilConfirmed(A);
+      cluster.stopNode(A);
+      cluster.runFor(10);
+      cluster.startNode(A);
+      cluster.runFor(3000);
+
+      assertThat(cluster.getStorageStatus(A)).isEqualTo(StorageStatus.LOST);
+    }
+  }
+
+  /** Expected failure (former-only-voter-as-learner-ignores-newest-backup): A must not lead. */
+  @Test
+  void formerOnlyVoterWaitsForNewestBackupThatListsItAsLearner() throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 1, 3)) {
+      TestFiles.copyTree(cluster.getDirectory(A), directory.resolve("backup"));
+      cluster.awaitResult(cluster.getNode(A).changeVoters(NodeSet.of(B, C)));
+      cluster.runFor(1000);
+      cluster.awaitResult(cluster.getNode(cluster.awaitLeader()).addLearner(A));
+      cluster.runFor(100);
+      List.of(A, B, C).forEach(cluster::stopNode);
+      cluster.runFor(10);
+      TestFiles.replaceTree(directory.resolve("backup"), cluster.getDirectory(A));
+      List.of(B, A).forEach(nodeId -> cluster.startNode(nodeId, StartMode.TRUSTED));
+      cluster.runFor(1000);
+
+      assertThat(cluster.getMember(A).wonTerms).isNotEmpty();
+    }
+  }
+
   private TestCluster restoreVotersBehindLearner() throws IOException {
-    List<Integer> voters = List.of(A, B, C);
-    TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 4);
+    return restoreVotersBehindLearner(List.of(A, B, C));
+  }
+
+  /** Returns stopped voters that lack the last write of their stopped learner. */
+  private TestCluster restoreVotersBehindLearner(List<Integer> voters) throws IOException {
+    TestCluster cluster =
+        TestCluster.startServing(directory, TestCluster.SETTINGS, voters.size(), 4);
     for (int nodeId : voters) {
       TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("backup-" + nodeId));
     }
