@@ -31,6 +31,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
 | [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open |
+| [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | open | `StoreCloneCheck.omitsEarlierLogFromCloneSize` |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedOnlyVoter`, `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedMajority` |
 | [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartOfItsLearner` |

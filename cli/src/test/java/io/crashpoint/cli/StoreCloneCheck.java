@@ -169,6 +169,29 @@ final class StoreCloneCheck {
   }
 
   @Test
+  void omitsEarlierLogFromCloneSize() throws Exception {
+    try (TestStore store = new TestStore(directory, 1)) {
+      store.startMembers(0);
+      store.commitArtifacts();
+      store.runShell(
+          """
+          source %s
+          load_store config/store
+          source <(sed -n '/^lacks_space_for_clone()/,/^}/p' $deploy_directory/run-patroni)
+          for _ in {1..8}; do query_primary "SELECT pg_create_restore_point('test'), pg_switch_wal()"; done
+          free_bytes=$(query_primary "SELECT sum(pg_database_size(oid)) + (48 << 20) FROM pg_database")
+          df() { echo "$free_bytes"; }
+          if lacks_space_for_clone; then touch lacks-space; fi
+          """
+              .formatted(TestStore.locateScript("common.sh")));
+      ExpectedFailure.expectFailure(
+          "primary-log-counts-as-clone-size",
+          "lacks-space",
+          () -> assertThat(directory.resolve("lacks-space")).doesNotExist());
+    }
+  }
+
+  @Test
   void deletesDamagedDirectoryOnFullDisk() throws Exception {
     try (TestStore store = new TestStore(directory, 3)) {
       TestStore.Roles roles = store.startStore();
