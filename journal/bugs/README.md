@@ -67,7 +67,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | `AbandonedBranchTest.laterRestoreOutranksEarlierRestore`, `restoreWithoutTrustedElectionOutranksAbandonedBranch` |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
-| [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | `KeyValueNodeTest.restoredNodeRunsProtocolTasksBeforePortIsBound` |
+| [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | `CopyDetectorTest.savesRestoredOptionUntilConfirmed` |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |

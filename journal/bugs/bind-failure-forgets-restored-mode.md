@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `KeyValueNodeTest.restoredNodeRunsProtocolTasksBeforePortIsBound`
+- Test: `CopyDetectorTest.savesRestoredOptionUntilConfirmed`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ The fix for [a restarted backup](restarted-newest-backup-is-discarded.md) made e
 
 ## Fix
 
-A restored start does not wait for the port. Its first write races with a failed bind, as it did before that fix, so repeat the option after any start that fails.
+The server saves `--restored` in `marker-state` before it binds the port, as it does for a detected copy.
+Until the node is confirmed, `--trust-disk` therefore needs `--restored` too.
+
+A first fix only let a restored start skip the wait. Its write raced with the exit, and lost if a sync took 100 ms or more.

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * crash the state names a marker that has not changed since.
  */
 public final class CopyDetector {
-  /** {@code copied} is set from the detection of a copy until the node is confirmed. */
+  /**
+   * {@code copied} is set from the detection or declaration of a copy until the node is confirmed.
+   */
   private record State(int markerIndex, long changeTimeNanos, boolean copied) {}
 
   private final Path nodeDirectory;
@@ -44,10 +46,16 @@ public final class CopyDetector {
     return newCopy ? Event.DiskOrigin.UNKNOWN : Event.DiskOrigin.RETAINED;
   }
 
-  /** Returns the mode for the options {@code --restored} and {@code --trust-disk}. */
+  /**
+   * Returns the mode for the options {@code --restored} and {@code --trust-disk}. The next renewal
+   * saves a restored mode.
+   */
   public StartMode chooseStartMode(boolean restored, boolean diskTrusted) {
     if (!diskTrusted) {
-      return restored || copied ? StartMode.RESTORED : StartMode.NORMAL;
+      if (restored) {
+        copied = true;
+      }
+      return copied ? StartMode.RESTORED : StartMode.NORMAL;
     }
     if (copied && !restored) {
       throw new IllegalArgumentException(

@@ -55,10 +55,7 @@ public final class KeyValueNode {
     this.recorder = recorder;
     protocolExecutor = new SerialExecutor("protocol", failure::complete);
     // The wait for a newer backup must not run out before that node can connect.
-    // A restored node must save that it is lost even if the bind fails.
-    if (startMode != StartMode.RESTORED) {
-      protocolExecutor.execute(portBound::acquireUninterruptibly);
-    }
+    protocolExecutor.execute(portBound::acquireUninterruptibly);
     this.limits = limits;
     transferInterval =
         Duration.ofMillis(TRANSFER_ELECTION_TIMEOUTS * settings.electionTimeoutMillis());

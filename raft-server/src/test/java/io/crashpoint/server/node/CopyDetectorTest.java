@@ -55,6 +55,17 @@ class CopyDetectorTest {
   }
 
   @Test
+  void savesRestoredOptionUntilConfirmed() throws IOException {
+    CopyDetector detector = new CopyDetector(node);
+    detector.chooseStartMode(true, false);
+    detector.renewMarkers();
+    assertThat(startNode(node)).isEqualTo(StartMode.RESTORED);
+
+    new CopyDetector(node).confirmStorage();
+    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
+  }
+
+  @Test
   void detectsRestoreThatSkipsFilesOfEqualContent() throws IOException {
     CopyDetector running = new CopyDetector(node);
     running.renewMarkers();

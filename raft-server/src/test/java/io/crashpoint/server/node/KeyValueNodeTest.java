@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -19,9 +18,18 @@ class KeyValueNodeTest {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @EnumSource(names = {"NORMAL", "TRUSTED"})
+  @EnumSource(StartMode.class)
   void runsNoProtocolTaskBeforePortIsBound(StartMode startMode) throws IOException {
-    KeyValueNode node = createNode(startMode);
+    KeyValueNode node =
+        new KeyValueNode(
+            0,
+            directory,
+            startMode,
+            new CopyDetector(directory),
+            ServerSettings.DEFAULTS,
+            new MemoryLimits(1L << 30),
+            new TraceRecorder(events -> 0),
+            (messageId, message) -> {});
     try {
       CompletableFuture<?> status = node.getRaftNode().getStatus();
 
@@ -32,30 +40,5 @@ class KeyValueNodeTest {
       node.reportPortBound();
       node.getRaftNode().stopNode().join();
     }
-  }
-
-  @Test
-  void restoredNodeRunsProtocolTasksBeforePortIsBound() throws IOException {
-    KeyValueNode node = createNode(StartMode.RESTORED);
-    try {
-      // A refusal during the recovery also comes from a protocol task.
-      assertThat(node.getRaftNode().getStatus().exceptionally(failure -> null))
-          .succeedsWithin(Duration.ofMinutes(1));
-    } finally {
-      node.reportPortBound();
-      node.getRaftNode().stopNode().join();
-    }
-  }
-
-  private KeyValueNode createNode(StartMode startMode) throws IOException {
-    return new KeyValueNode(
-        0,
-        directory,
-        startMode,
-        new CopyDetector(directory),
-        ServerSettings.DEFAULTS,
-        new MemoryLimits(1L << 30),
-        new TraceRecorder(events -> 0),
-        (messageId, message) -> {});
   }
 }
