@@ -43,6 +43,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
 | [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
+| [`--restored` is forgotten after a storage error](storage-error-forgets-restored-mode.md) | open | `CopyDetectorTest.keepsRestoredOptionAfterWriteError` |
 | [A leader that wrongly refuses a size near an undeclared limit passes](successor-margin-hides-refused-size.md) | open | `known-bugs/successor-margin-hides-refused-size/repro` |
 | [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | open | `known-bugs/sweep-depends-on-restart-timing/repro` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
@@ -68,6 +69,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
 | [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | `CopyDetectorTest.savesRestoredOptionUntilConfirmed` |
+| [`--restored --trust-disk` saves nothing if the port cannot be bound](bind-failure-forgets-trusted-restore.md) | fixed | `CopyDetectorTest.savesRestoredOptionUntilConfirmed` |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |

@@ -51,10 +51,10 @@ public final class CopyDetector {
    * saves a restored mode.
    */
   public StartMode chooseStartMode(boolean restored, boolean diskTrusted) {
+    if (restored) {
+      copied = true;
+    }
     if (!diskTrusted) {
-      if (restored) {
-        copied = true;
-      }
       return copied ? StartMode.RESTORED : StartMode.NORMAL;
     }
     if (copied && !restored) {

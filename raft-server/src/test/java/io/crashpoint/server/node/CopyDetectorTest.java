@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyDetectorTest {
   private static final List<String> FILE_NAMES = List.of("marker-0", "marker-1", "marker-state");
@@ -54,10 +56,25 @@ class CopyDetectorTest {
     assertThat(startNode(backup)).isEqualTo(StartMode.NORMAL);
   }
 
+  /** Expected failure (storage-error-forgets-restored-mode): the mode must be RESTORED. */
   @Test
-  void savesRestoredOptionUntilConfirmed() throws IOException {
+  void keepsRestoredOptionAfterWriteError() throws IOException {
+    Path unusedMarker = node.resolve("marker-1");
+    Files.delete(unusedMarker);
+    Files.createDirectory(unusedMarker);
     CopyDetector detector = new CopyDetector(node);
     detector.chooseStartMode(true, false);
+    assertThatThrownBy(detector::renewMarkers).isInstanceOf(IOException.class);
+    Files.delete(unusedMarker);
+
+    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void savesRestoredOptionUntilConfirmed(boolean diskTrusted) throws IOException {
+    CopyDetector detector = new CopyDetector(node);
+    detector.chooseStartMode(true, diskTrusted);
     detector.renewMarkers();
     assertThat(startNode(node)).isEqualTo(StartMode.RESTORED);
 
