@@ -16,29 +16,29 @@
 
   <modules>
     <module>raft</module>
-    <module>trace</module>
-    <module>model</module>
-    <module>disk</module>
-    <module>target-api</module>
+    <module>checker/trace</module>
+    <module>checker/model</module>
+    <module>checker/disk</module>
+    <module>checker/target-api</module>
     <module>targets/raft</module>
     <module>targets/kafka</module>
     <module>targets/microraft</module>
     <module>targets/ratis</module>
     <module>targets/sofajraft</module>
     <module>targets/jgroups-raft</module>
-    <module>scenario</module>
-    <module>sandbox</module>
-    <module>simulator</module>
-    <module>triage</module>
-    <module>explorer</module>
-    <module>task</module>
-    <module>ledger</module>
-    <module>report</module>
-    <module>campaign</module>
-    <module>launcher</module>
+    <module>checker/scenario</module>
+    <module>checker/sandbox</module>
+    <module>checker/simulator</module>
+    <module>checker/triage</module>
+    <module>checker/explorer</module>
+    <module>fleet/task</module>
+    <module>fleet/ledger</module>
+    <module>checker/report</module>
+    <module>checker/campaign</module>
+    <module>fleet/launcher</module>
     <module>raft-server</module>
-    <module>fleet</module>
-    <module>desugar</module>
+    <module>fleet/services</module>
+    <module>checker/desugar</module>
     <module>cli</module>
     <module>junit</module>
   </modules>

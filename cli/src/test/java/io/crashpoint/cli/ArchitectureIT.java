@@ -61,12 +61,12 @@ class ArchitectureIT {
   static void importClasses() throws IOException {
     // ArchUnit cannot attribute the code of a desugared lambda, so the installed jars are not read.
     Path root = Path.of(System.getProperty("crashpoint.root"));
-    try (Stream<Path> modules =
-        Stream.concat(Files.list(root), Files.list(root.resolve("targets")))) {
+    try (Stream<Path> modules = Files.walk(root, 2)) {
       classes =
           new ClassFileImporter()
               .importPaths(
                   modules
+                      .filter(module -> Files.exists(module.resolve("pom.xml")))
                       .map(module -> module.resolve("target/classes"))
                       .filter(Files::isDirectory)
                       .toList());

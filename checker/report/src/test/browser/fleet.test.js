@@ -1,0 +1,183 @@
+// Runs a real fleet and opens its coordinators' pages in headless Chromium. Screenshots go to build/browser-fleet.
+import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import fs from "node:fs";
+import path from "node:path";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { createOutputDirectory, launchBrowser, readOutput, root } from "./support.js";
+
+const TIMEOUT_MILLIS = 120_000;
+const outputRoot = createOutputDirectory("browser-fleet");
+const environment = { ...process.env, JAVA_OPTS: "-Xmx700m -XX:TieredStopAtLevel=1" };
+const commands = [];
+
+function startCommand(...args) {
+  const child = spawn("./crashpoint", args, { cwd: root, env: environment });
+  const command = { child, output: "", exit: once(child, "close").then(([status]) => status) };
+  for (const stream of [child.stdout, child.stderr]) stream.on("data", (text) => (command.output += text));
+  commands.push(command);
+  return command;
+}
+
+after(async () => {
+  for (const { child, exit } of commands.reverse()) {
+    child.kill("SIGCONT");
+    child.kill("SIGTERM");
+    await exit;
+  }
+});
+
+async function waitUntil(description, getValue) {
+  for (const start = Date.now(); Date.now() - start < TIMEOUT_MILLIS; await sleep(250)) {
+    const value = await getValue();
+    if (value) return value;
+  }
+  assert.fail(`timed out waiting until ${description}`);
+}
+
+const processFile = path.join(outputRoot, "fleet/processes.json");
+const fleet = startCommand("fleet", "up", "--data", path.dirname(processFile), "--coordinators", "2", "--workers", "0");
+await waitUntil("the fleet is ready", () => fs.existsSync(processFile));
+const { urls, token_file: tokenFile, processes } = JSON.parse(fs.readFileSync(processFile, "utf8"));
+environment.CRASHPOINT_TOKEN = fs.readFileSync(tokenFile, "utf8").trim();
+const coordinators = ["--coordinator", urls.join(",")];
+const worker = startCommand("worker", "--threads", "1", "--data", path.join(outputRoot, "worker"), ...coordinators);
+const browser = await launchBrowser();
+const httpCredentials = { username: "", password: environment.CRASHPOINT_TOKEN };
+const page = await browser.newPage({ httpCredentials });
+// A page's periodic reload would interrupt `goto`, or replace the document during an assertion.
+await page.addInitScript(() => {
+  navigation.addEventListener("navigate", (event) => {
+    if (event.userInitiated || event.destination.url !== location.href) return;
+    event.preventDefault();
+  });
+});
+
+/** Opens `url` once in a tab of its own, which then changes only through its periodic reloads. */
+async function openReloadingPage(url) {
+  const reloadingPage = await browser.newPage({ httpCredentials });
+  await reloadingPage.goto(url);
+  return reloadingPage;
+}
+
+function waitForReloadedText(reloadingPage, selector, pattern) {
+  return reloadingPage.locator(selector, { hasText: pattern }).waitFor({ timeout: TIMEOUT_MILLIS });
+}
+
+/** Starts `crashpoint check`, and returns it with the address that it prints. */
+async function submitCampaign(name, ...args) {
+  const check = startCommand("check", ...args, "--threads", "1", "--output", path.join(outputRoot, name), ...coordinators);
+  const [url, id] = await waitUntil("check prints its page", () => check.output.match(/http:\S+\/campaigns\/(\w+)/));
+  return { check, url, id };
+}
+
+function waitForText(url, selector, pattern) {
+  return waitUntil(`${selector} of ${url} matches ${pattern}`, async () => {
+    await page.goto(url);
+    return pattern.test((await page.locator(selector).allTextContents()).join());
+  });
+}
+
+async function saveScreenshots(name) {
+  for (const width of [390, 1366]) {
+    await page.setViewportSize({ width, height: 600 });
+    await page.screenshot({ path: path.join(outputRoot, `${name}-${width}.png`), fullPage: true });
+    assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), `${name} is wider than ${width} px`);
+  }
+}
+
+test("fleet up prints the address of the list, which is empty", async () => {
+  await waitForText(fleet.output.match(/campaigns are at (\S+)/)[1], "#fleet-size", /^1 worker/);
+  assert.match(await page.innerText("main"), /no campaign/);
+  assert.equal((await page.goto(`${urls[0]}/campaigns/%3Cimg%20id=injected%3E`)).status(), 404);
+  assert.match(await page.innerText("header"), /<img id=injected>/);
+});
+
+test("a finished campaign shows its verdict and report on every coordinator", async () => {
+  const listPage = await openReloadingPage(urls[0]);
+  const { check, id } = await submitCampaign("finished", "--runs", "20");
+  assert.equal(await check.exit, 0, check.output);
+  await waitForReloadedText(listPage, `#campaign-${id}`, /pass/);
+  await listPage.close();
+  for (const url of urls) {
+    await page.goto(url);
+    await page.getByText(id).click();
+    assert.deepEqual(await page.locator("#verdict, #state, #runs").allTextContents(), ["pass", "finished", "20 of 20"]);
+  }
+  await saveScreenshots("finished");
+  await page.getByText("Open the report").click();
+  assert.match(await page.innerText("h1"), /pass.*20 runs/is);
+});
+
+test("a time-limited campaign gets its verdict without its client, and its markup stays text", async () => {
+  const config = path.join(outputRoot, "markup.yaml");
+  fs.writeFileSync(config, "steps: [write: 2, crash: B]");
+  const library = readOutput("mutants/build", "checker/report/src/test/browser/markup.patch");
+  const { check, url } = await submitCampaign("time-limited", config, "--library", library, "--time-limit", "15s");
+  const assertMarkupIsText = async () => {
+    assert.match(await page.innerText("main"), /<img id=injected src=x>/);
+    assert.equal(await page.locator("#injected, script, img").count(), 0);
+  };
+
+  await waitForText(url, "#severities", /1 unavailability/);
+  assert.equal(await page.textContent("#state"), "running");
+  assert.match(await page.textContent("#time-left"), /^\d+ s$/);
+  assert.doesNotMatch(await page.innerText("body"), /\b(finished|ok|pass)\b/i);
+  await assertMarkupIsText();
+  await saveScreenshots("time-limited");
+
+  check.child.kill("SIGKILL");
+  await waitForText(url, "#verdict", /violation/);
+  assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["violation", "finished"]);
+  await assertMarkupIsText();
+  await saveScreenshots("violation");
+
+  await page.locator("#files").getByText(/^findings\/.*yaml$/).click();
+  const scenario = (await page.innerText("body")).trim();
+  assert.match(scenario, /steps/);
+  await page.goto(url);
+  await page.getByText("Open the report").click();
+  const download = page.waitForEvent("download");
+  await page.locator(".scenario-file").click();
+  assert.equal(fs.readFileSync(await (await download).path(), "utf8").trim(), scenario);
+});
+
+test("a running campaign stalls, survives its coordinator, and is cancelled", async () => {
+  const { check, url, id } = await submitCampaign("cancelled", "--runs", "100000");
+  await waitForText(url, "#rate", /[1-9]/);
+  await waitForText(url, "#workers", /^1 of 1$/);
+  assert.equal(await page.textContent("#state"), "running");
+  assert.match(await page.textContent("#time-left"), /^about /);
+  await saveScreenshots("running");
+  const failedIndex = urls.findIndex((candidate) => url.startsWith(`${candidate}/`));
+  const survivorUrl = `${urls[1 - failedIndex]}/campaigns/${id}`;
+  const campaignPage = await openReloadingPage(survivorUrl);
+
+  worker.child.kill("SIGSTOP");
+  await waitForText(url, "#stall", /No worker .* is in contact/);
+  assert.deepEqual(await page.locator("#state, #rate, #workers, #time-left").allTextContents(), ["stalled", "0.0", "0 of 0", "unknown"]);
+  await saveScreenshots("stalled");
+  const stalledRuns = await page.textContent("#runs");
+  await page.goto(urls[0]);
+  assert.match(await page.innerText(`#campaign-${id}`), /stalled.*No worker/is);
+  await saveScreenshots("list");
+  await waitForReloadedText(campaignPage, "#state", /^stalled$/);
+
+  process.kill(processes.find(({ name }) => name === `coordinator-${failedIndex}`).pid, "SIGKILL");
+  await page.goto(survivorUrl);
+  assert.deepEqual(await page.locator("#state, #runs").allTextContents(), ["stalled", stalledRuns]);
+  worker.child.kill("SIGCONT");
+  await waitForText(survivorUrl, "#runs", new RegExp(`^(?!${stalledRuns})\\d`));
+  await waitForText(survivorUrl, "#state", /^running$/);
+  await waitForReloadedText(campaignPage, "#state", /^running$/);
+
+  assert.equal(await startCommand("fleet", "cancel", id, ...coordinators).exit, 0);
+  await waitForText(survivorUrl, "#stop-cause", /was cancelled/);
+  assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["cancelled"]);
+  await saveScreenshots("cancelled");
+  await waitForReloadedText(campaignPage, "#stop-cause", /was cancelled/);
+  await campaignPage.close();
+  assert.equal(await check.exit, 3, check.output);
+});
