@@ -36,7 +36,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
    * The version of the scenario generator and of this format. A change to the scenario that a
    * schedule expands to, or to the order of an enum that a seed holds, needs a new version.
    */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
   private static final String PREFIX = "s" + VERSION;
   private static final int ENLARGED_FLAG = 1;

@@ -55,7 +55,7 @@ class SeedTokenTest {
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
         .hasToString(
-            "s475uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
+            "s575uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
   }
 
   @ParameterizedTest
