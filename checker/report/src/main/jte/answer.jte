@@ -1,5 +1,5 @@
 @import io.crashpoint.model.Answer
-@import static io.crashpoint.scenario.step.ValueType.formatName
+@import static io.crashpoint.scenario.setting.ValueType.formatName
 @param String name
 @param Answer answer
 @param String expected

@@ -1,5 +1,5 @@
 @import io.crashpoint.report.*
-@import static io.crashpoint.scenario.step.ValueType.formatName
+@import static io.crashpoint.scenario.setting.ValueType.formatName
 @param CampaignReport report
 @param ReportedFinding finding
 !{String severity = formatName(finding.getRule().getSeverity());}

@@ -8,7 +8,7 @@
 @import io.crashpoint.scenario.config.Situation
 @import java.util.*
 @import static io.crashpoint.report.Formats.*
-@import static io.crashpoint.scenario.step.ValueType.formatName
+@import static io.crashpoint.scenario.setting.ValueType.formatName
 @param CampaignReport report
 !{CampaignTotals totals = report.totals();}
 @for(Map.Entry<String, List<SweepRow>> sweep : SweepTable.groupRows(totals.getSweepRows()).entrySet())

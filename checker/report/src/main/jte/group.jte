@@ -1,6 +1,6 @@
 @import io.crashpoint.report.*
 @import static io.crashpoint.report.Formats.*
-@import static io.crashpoint.scenario.step.ValueType.formatName
+@import static io.crashpoint.scenario.setting.ValueType.formatName
 @param CampaignReport report
 @param ReportedGroup group
 <div class="group">

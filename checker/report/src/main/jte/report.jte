@@ -4,7 +4,7 @@
 @import io.crashpoint.report.*
 @import io.crashpoint.scenario.config.Option
 @import static io.crashpoint.report.Formats.*
-@import static io.crashpoint.scenario.step.ValueType.formatName
+@import static io.crashpoint.scenario.setting.ValueType.formatName
 @param CampaignReport report
 !{CampaignTotals totals = report.totals();}
 !{String verdict = formatName(report.getVerdict());}

@@ -5,7 +5,7 @@ import io.crashpoint.fleet.coordinator.CoordinatorSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CheckerId;
 import java.io.IOException;
 import java.net.URLEncoder;

@@ -2,7 +2,7 @@ package io.crashpoint.cli;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CheckerId;
 import java.net.URI;
 import java.nio.file.Path;

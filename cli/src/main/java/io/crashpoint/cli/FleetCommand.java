@@ -8,7 +8,7 @@ import io.crashpoint.fleet.page.CampaignView;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.CampaignState;
 import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CampaignOutcome;
 import java.io.IOException;
 import java.nio.file.Path;

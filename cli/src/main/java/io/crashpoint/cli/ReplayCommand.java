@@ -24,9 +24,9 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
@@ -265,7 +265,8 @@ final class ReplayCommand implements Callable<Integer> {
       return scenario;
     }
     long byteCount =
-        Main.parseOption("--snapshot-bytes", snapshotBytes, Setting.SNAPSHOT_BYTES.getType());
+        Main.parseOption(
+            "--snapshot-bytes", snapshotBytes, ClusterSettings.SNAPSHOT_BYTES.getType());
     return scenario.withSettings(
         scenario
             .settings()

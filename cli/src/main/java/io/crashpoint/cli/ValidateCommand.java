@@ -9,7 +9,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.OrderedValidator;
 import io.crashpoint.report.terminal.ViolationText;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryReader;
 import io.crashpoint.trace.codec.TraceFormatException;

@@ -3,7 +3,7 @@ package io.crashpoint.cli;
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.explorer.verification.TargetVerifier;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;

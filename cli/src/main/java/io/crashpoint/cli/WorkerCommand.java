@@ -6,7 +6,7 @@ import io.crashpoint.fleet.worker.MemoryBudget;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

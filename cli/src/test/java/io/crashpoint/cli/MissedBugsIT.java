@@ -12,8 +12,8 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -227,7 +227,7 @@ class MissedBugsIT {
   @Test
   void defaultCampaignShortensReadsOfSofaJraft() {
     assertThat(generateScenarios("sofajraft"))
-        .extracting(scenario -> scenario.settings().getValue(Setting.SHORT_READS))
+        .extracting(scenario -> scenario.settings().getValue(EnvironmentSettings.SHORT_READS))
         .contains(true);
   }
 

@@ -10,12 +10,12 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
@@ -233,8 +233,8 @@ class ThreadedTargetsIT {
     for (long seed = 1; seed <= 1000; seed++) {
       Settings settings = factory.createScenario(Schedule.createFresh(0, seed)).settings();
       assertThat(
-              settings.getLong(Setting.SNAPSHOT_BYTES)
-                  / settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES))
+              settings.getLong(ClusterSettings.SNAPSHOT_BYTES)
+                  / settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES))
           .as("chunks of seed %d", seed)
           .isLessThan(2000);
     }

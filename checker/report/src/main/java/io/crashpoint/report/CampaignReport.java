@@ -8,7 +8,7 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Mute;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;

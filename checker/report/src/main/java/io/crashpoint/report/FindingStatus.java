@@ -1,6 +1,6 @@
 package io.crashpoint.report;
 
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 
 /** How a finding compares with the baseline and the saved findings. */
 public enum FindingStatus {

@@ -11,7 +11,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.seed.SeedToken;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;

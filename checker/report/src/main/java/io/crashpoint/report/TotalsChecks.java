@@ -5,7 +5,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Policy;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 

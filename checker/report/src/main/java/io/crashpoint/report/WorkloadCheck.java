@@ -4,8 +4,8 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Action;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import java.util.List;
 import java.util.Optional;
@@ -54,7 +54,7 @@ final class WorkloadCheck {
   private static boolean hasWorkload(Profile profile) {
     List<Step> steps = profile.steps();
     return steps == null
-        ? profile.getChoices(Setting.WRITES).stream().anyMatch(count -> count > 0)
+        ? profile.getChoices(TrafficSettings.WRITES).stream().anyMatch(count -> count > 0)
         : steps.stream().anyMatch(step -> !IDLE_ACTIONS.contains(Action.findAction(step)));
   }
 }

@@ -9,7 +9,7 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;

@@ -5,13 +5,13 @@ import io.crashpoint.disk.IoFault;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.recording.RunStatistics;
 import java.util.ArrayList;
@@ -91,7 +91,7 @@ final class ScenarioVariants {
   private static long measureWork(Scenario scenario, RunStatistics statistics) {
     return statistics.getEventCount()
         + (statistics.getSavedSnapshotCount() + statistics.getRestoreCount())
-            * scenario.settings().getLong(Setting.SNAPSHOT_BYTES)
+            * scenario.settings().getLong(ClusterSettings.SNAPSHOT_BYTES)
             / 500;
   }
 

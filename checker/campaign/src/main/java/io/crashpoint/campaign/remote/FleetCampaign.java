@@ -13,7 +13,7 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CampaignHost;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;

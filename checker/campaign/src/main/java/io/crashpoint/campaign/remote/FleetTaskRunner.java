@@ -20,7 +20,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Usage;
 import io.crashpoint.report.terminal.TerminalReport;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.ArtifactStore;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.MergeInput;

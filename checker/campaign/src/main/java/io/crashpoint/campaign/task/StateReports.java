@@ -18,7 +18,7 @@ import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;
 import io.crashpoint.triage.finding.FindingGroup;

@@ -3,8 +3,9 @@ package io.crashpoint.explorer.execution;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.simulator.workload.PaddingIndex;
 
 /** The heap that one run of a campaign may need, which limits how many execute at once. */
@@ -20,7 +21,7 @@ public record HeapEstimate(long runBytes) {
   public static HeapEstimate estimateRun(CampaignConfig config) {
     long snapshotBytes =
         config.profiles().stream()
-            .flatMap(profile -> profile.getChoices(Setting.SNAPSHOT_BYTES).stream())
+            .flatMap(profile -> profile.getChoices(ClusterSettings.SNAPSHOT_BYTES).stream())
             .reduce(
                 config.getLong(Option.ENLARGED_PERCENT) > 0
                     ? 2 * Settings.FULL_SIZE_SNAPSHOT_BYTES
@@ -46,7 +47,7 @@ public record HeapEstimate(long runBytes) {
 
   private static long getMaxOperationCount(CampaignConfig config) {
     return config.profiles().stream()
-        .flatMap(profile -> profile.getChoices(Setting.WRITES).stream())
+        .flatMap(profile -> profile.getChoices(TrafficSettings.WRITES).stream())
         .reduce(0L, Math::max);
   }
 

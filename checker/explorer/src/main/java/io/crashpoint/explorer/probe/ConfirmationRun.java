@@ -6,12 +6,12 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
@@ -112,7 +112,7 @@ public final class ConfirmationRun implements RunListener {
     Result result =
         new ConfirmationRun(violation, /* crashesAtReads= */ true, scheduleListener)
             .runSchedule(target, factory, disarmed);
-    Duration electionTimeout = scenario.settings().getValue(Setting.ELECTION_TIMEOUT);
+    Duration electionTimeout = scenario.settings().getValue(EnvironmentSettings.ELECTION_TIMEOUT);
     for (int count = 1;
         count <= MAX_DOWNTIME_ELECTION_TIMEOUTS && result.outcome().violation() == null;
         count *= 2) {

@@ -1,7 +1,7 @@
 package io.crashpoint.explorer.probe;
 
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 
 /** What a crash leaves on a disk that a clean stop at some instant would not. */
 public enum CrashDamageKind {

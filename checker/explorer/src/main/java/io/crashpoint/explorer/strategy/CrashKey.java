@@ -4,7 +4,7 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.RecoveryObligation;
-import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.setting.FaultKind;
 
 /** All that the recovery after a crash, and its check, depend on. */
 record CrashKey(Disk disk, Promises promises) {

@@ -2,8 +2,8 @@ package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.probe.KnownFeatures;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.probe.CrashContext;

@@ -1,6 +1,6 @@
 package io.crashpoint.explorer.verification;
 
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

@@ -7,7 +7,7 @@ import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;

@@ -11,8 +11,8 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.run.NodeTime;
@@ -195,7 +195,7 @@ public final class TargetVerifier {
     if (adapter.getDiskModels().isEmpty()) {
       return "getDiskModels is empty; expected at least \"process\"";
     }
-    adapter.getDiskModels().forEach(Setting.DISK_MODEL.getType()::parse);
+    adapter.getDiskModels().forEach(EnvironmentSettings.DISK_MODEL.getType()::parse);
     return adapter.getSettingChoices().entrySet().stream()
         .filter(setting -> setting.getValue().isEmpty())
         .map(setting -> "getSettingChoices gives no value for '" + setting.getKey() + "'")

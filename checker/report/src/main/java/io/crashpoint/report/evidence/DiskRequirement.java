@@ -3,7 +3,7 @@ package io.crashpoint.report.evidence;
 import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.target.DeclaredStore;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package io.crashpoint.report.evidence;
 
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.NodeView;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;

@@ -1,7 +1,7 @@
 package io.crashpoint.report.evidence;
 
 import io.crashpoint.disk.StorageCall;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.util.List;
 
 /** A storage call, and the library code that made it, innermost frame first. */

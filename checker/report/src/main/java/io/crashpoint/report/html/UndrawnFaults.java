@@ -2,7 +2,7 @@ package io.crashpoint.report.html;
 
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
-import io.crashpoint.scenario.step.FaultKind;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.Step;
 import java.util.ArrayList;
 import java.util.List;

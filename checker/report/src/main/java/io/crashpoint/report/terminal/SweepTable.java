@@ -2,8 +2,8 @@ package io.crashpoint.report.terminal;
 
 import io.crashpoint.explorer.plan.SweepRow;
 import io.crashpoint.report.Formats;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

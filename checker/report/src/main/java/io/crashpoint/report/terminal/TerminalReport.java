@@ -10,7 +10,7 @@ import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.config.Strategy;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -10,7 +10,7 @@ import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.FaultEvidence;
 import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.report.evidence.TracedCall;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.Cause;

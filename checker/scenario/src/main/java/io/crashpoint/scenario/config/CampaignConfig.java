@@ -1,6 +1,6 @@
 package io.crashpoint.scenario.config;
 
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,9 @@
 package io.crashpoint.scenario.config;
 
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -24,10 +26,10 @@ public final class ImpliedSituations {
 
   private static final List<Request> REQUESTS =
       List.of(
-          new Request(Setting.CRASHES, List.of(Situation.POWER_LOSS, Situation.PROCESS_KILL)),
-          new Request(Setting.SNAPSHOT_INTERVAL, List.of(Situation.SNAPSHOT)),
-          new Request(Setting.INSTALLS, List.of(Situation.INSTALL)),
-          new Request(Setting.VOTER_CHANGES, List.of(Situation.VOTERS_CHANGED)));
+          new Request(FaultSettings.CRASHES, List.of(Situation.POWER_LOSS, Situation.PROCESS_KILL)),
+          new Request(ClusterSettings.SNAPSHOT_INTERVAL, List.of(Situation.SNAPSHOT)),
+          new Request(FaultSettings.INSTALLS, List.of(Situation.INSTALL)),
+          new Request(FaultSettings.VOTER_CHANGES, List.of(Situation.VOTERS_CHANGED)));
 
   private static final Policy.Minimum EXEMPT = new Policy.Minimum(0, 0);
 
@@ -86,12 +88,12 @@ public final class ImpliedSituations {
       return 0;
     }
     double share = computeShareAtLeast(profile, setting, 1);
-    if (setting.equals(Setting.INSTALLS)) {
+    if (setting.equals(FaultSettings.INSTALLS)) {
       // With fewer voters, nothing commits while one of them falls behind.
-      return share * computeShareAtLeast(profile, Setting.VOTERS, 3);
+      return share * computeShareAtLeast(profile, ClusterSettings.VOTERS, 3);
     }
-    return setting.equals(Setting.VOTER_CHANGES)
-        ? share * computeShareAtLeast(profile, Setting.SPARES, 1)
+    return setting.equals(FaultSettings.VOTER_CHANGES)
+        ? share * computeShareAtLeast(profile, ClusterSettings.SPARES, 1)
         : share;
   }
 

@@ -3,11 +3,15 @@ package io.crashpoint.scenario.config;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,7 +54,7 @@ final class IneffectiveKeys {
 
   /** With a value of 0, each keeps the search from adding such faults to a script. */
   private static final List<Setting<Long>> SEARCHED_FAULTS =
-      List.of(Setting.CRASHES, Setting.IO_ERRORS, Setting.SLOW_CALLS);
+      List.of(FaultSettings.CRASHES, FaultSettings.IO_ERRORS, FaultSettings.SLOW_CALLS);
 
   private IneffectiveKeys() {}
 
@@ -77,7 +81,7 @@ final class IneffectiveKeys {
   private static void checkSweepChoices(Profile profile, String fileName) {
     Map<String, List<?>> choicesByKey = new TreeMap<>();
     profile.libraryChoices().forEach((name, values) -> choicesByKey.put("library." + name, values));
-    Setting.listSettings().stream()
+    Settings.listSettings().stream()
         .filter(profile.choices()::containsKey)
         .forEach(setting -> choicesByKey.put(setting.getKey(), profile.getChoices(setting)));
     choicesByKey.forEach(
@@ -101,7 +105,7 @@ final class IneffectiveKeys {
     for (FaultEffect effect : effects) {
       if (Set.of(LossKind.FLIP_BIT, LossKind.ZERO_SECTOR).contains(effect.loss().kind())
           && profile.script().strict()
-          && !profile.getChoices(Setting.DISK_MODEL).contains(DiskModel.CORRUPT)) {
+          && !profile.getChoices(EnvironmentSettings.DISK_MODEL).contains(DiskModel.CORRUPT)) {
         throw new ConfigException(
             "%s: profile '%s': loss: %s has no effect unless disk.model is corrupt"
                 .formatted(fileName, profile.name(), effect.loss()));
@@ -156,12 +160,12 @@ final class IneffectiveKeys {
             .anyMatch(value -> value.getValue(setting.getType()) > 0);
       }
     }
-    return Setting.listSettings().stream()
+    return Settings.listSettings().stream()
         .anyMatch(
             setting ->
                 setting.getKey().equals(entry.key())
                     && setting.isGeneratorInput()
-                    && !setting.equals(Setting.FULL_SIZE));
+                    && !setting.equals(ClusterSettings.FULL_SIZE));
   }
 
   private static void checkOption(CampaignConfig config, Option<?> option, YamlValue entry) {

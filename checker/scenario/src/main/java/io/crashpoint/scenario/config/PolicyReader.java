@@ -1,7 +1,7 @@
 package io.crashpoint.scenario.config;
 
-import io.crashpoint.scenario.step.Quantity;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.Quantity;
+import io.crashpoint.scenario.setting.ValueType;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;

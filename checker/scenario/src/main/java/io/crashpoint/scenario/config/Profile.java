@@ -1,10 +1,12 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Script;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import java.util.Collections;
 import java.util.List;
@@ -71,14 +73,14 @@ public record Profile(
   public boolean isFaultDisabled(FaultKind kind) {
     Setting<Long> count =
         switch (kind) {
-          case POWER_LOSS, PROCESS_KILL -> Setting.CRASHES;
-          case EIO, ENOSPC, SHORT_WRITE -> Setting.IO_ERRORS;
-          case SLOW_CALL -> Setting.SLOW_CALLS;
+          case POWER_LOSS, PROCESS_KILL -> FaultSettings.CRASHES;
+          case EIO, ENOSPC, SHORT_WRITE -> FaultSettings.IO_ERRORS;
+          case SLOW_CALL -> FaultSettings.SLOW_CALLS;
         };
     return choices.containsKey(count) && Collections.max(getChoices(count)) == 0;
   }
 
   public boolean isFullSize() {
-    return choices.getChoices(Setting.FULL_SIZE, Setting.Defaults.SIMPLEST).contains(true);
+    return choices.getChoices(ClusterSettings.FULL_SIZE, Setting.Defaults.SIMPLEST).contains(true);
   }
 }

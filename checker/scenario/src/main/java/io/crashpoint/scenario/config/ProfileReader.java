@@ -1,11 +1,15 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Script;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -46,7 +50,7 @@ final class ProfileReader {
 
   /** Returns the dotted paths of all keys that a profile may hold. */
   static Stream<String> listKeys() {
-    return Stream.concat(OWN_KEYS.stream(), Setting.listSettings().stream().map(Setting::getKey));
+    return Stream.concat(OWN_KEYS.stream(), Settings.listSettings().stream().map(Setting::getKey));
   }
 
   /** Reads {@code entry}, whose key is one of {@link #listKeys}. */
@@ -71,7 +75,7 @@ final class ProfileReader {
       default ->
           readSetting(
               entry,
-              Setting.listSettings().stream()
+              Settings.listSettings().stream()
                   .filter(candidate -> candidate.getKey().equals(entry.key()))
                   .findFirst()
                   .orElseThrow());
@@ -90,7 +94,7 @@ final class ProfileReader {
     choices =
         choices.withChoices(
             setting,
-            setting.equals(Setting.FULL_SIZE)
+            setting.equals(ClusterSettings.FULL_SIZE)
                 ? List.of(entry.getValue(setting.getType()))
                 : entry.getChoices(choice -> choice.getValue(setting.getType())));
   }
@@ -108,23 +112,24 @@ final class ProfileReader {
             List.of(),
             masks,
             scenarioSeed);
-    if (Collections.max(profile.getChoices(Setting.SNAPSHOT_BYTES))
-            / Collections.min(profile.getChoices(Setting.SNAPSHOT_CHUNK_BYTES))
+    if (Collections.max(profile.getChoices(ClusterSettings.SNAPSHOT_BYTES))
+            / Collections.min(profile.getChoices(ClusterSettings.SNAPSHOT_CHUNK_BYTES))
         > MAX_CHUNK_COUNT) {
       throw source.createError(
           "snapshot.bytes needs more than "
               + MAX_CHUNK_COUNT
               + " chunks; raise snapshot.chunk_bytes");
     }
-    Duration electionTimeout = Collections.min(profile.getChoices(Setting.ELECTION_TIMEOUT));
-    if (Collections.max(profile.getChoices(Setting.HEARTBEAT_INTERVAL))
+    Duration electionTimeout =
+        Collections.min(profile.getChoices(EnvironmentSettings.ELECTION_TIMEOUT));
+    if (Collections.max(profile.getChoices(EnvironmentSettings.HEARTBEAT_INTERVAL))
             .multipliedBy(2)
             .compareTo(electionTimeout)
         > 0) {
       throw source.createError(
           "clock.election_timeout must be at least twice clock.heartbeat_interval");
     }
-    if (Stream.of(Setting.NETWORK_DELAY, Setting.DISK_LATENCY)
+    if (Stream.of(EnvironmentSettings.NETWORK_DELAY, EnvironmentSettings.DISK_LATENCY)
         .flatMap(setting -> profile.getChoices(setting).stream())
         .anyMatch(delay -> delay.multipliedBy(10).compareTo(electionTimeout) > 0)) {
       throw source.createError(
@@ -139,8 +144,8 @@ final class ProfileReader {
     }
     StepReader reader =
         new StepReader(
-            Collections.min(profile.getChoices(Setting.VOTERS))
-                + Collections.min(profile.getChoices(Setting.SPARES)));
+            Collections.min(profile.getChoices(ClusterSettings.VOTERS))
+                + Collections.min(profile.getChoices(ClusterSettings.SPARES)));
     List<Step> script =
         steps == null ? null : steps.flattenElements().stream().map(reader::readStep).toList();
     return new Profile(
@@ -160,28 +165,32 @@ final class ProfileReader {
   /** The generator reduces the sizes that it draws, so only given sizes can be too large. */
   private static void checkBandwidth(Profile profile, YamlValue source) {
     double bytesPerMilli =
-        profile.getChoices(Setting.BANDWIDTH).stream()
+        profile.getChoices(EnvironmentSettings.BANDWIDTH).stream()
                 .filter(value -> value > 0)
                 .min(Long::compare)
                 .orElse(Long.MAX_VALUE)
             / 1e3;
-    if (bytesPerMilli * Collections.min(profile.getChoices(Setting.HEARTBEAT_INTERVAL)).toMillis()
+    if (bytesPerMilli
+            * Collections.min(profile.getChoices(EnvironmentSettings.HEARTBEAT_INTERVAL)).toMillis()
         < MIN_BYTES_PER_HEARTBEAT) {
       throw source.createError(
           "network.bandwidth must transmit "
               + MIN_BYTES_PER_HEARTBEAT
               + " bytes in a clock.heartbeat_interval, or no library can keep a leader");
     }
-    for (Setting<Long> size : List.of(Setting.SNAPSHOT_CHUNK_BYTES, Setting.VALUE_BYTES)) {
+    for (Setting<Long> size :
+        List.of(ClusterSettings.SNAPSHOT_CHUNK_BYTES, TrafficSettings.VALUE_BYTES)) {
       long byteCount = Collections.max(profile.getChoices(size));
-      if (size == Setting.SNAPSHOT_CHUNK_BYTES) {
+      if (size == ClusterSettings.SNAPSHOT_CHUNK_BYTES) {
         byteCount =
-            Math.min(byteCount, Collections.max(profile.getChoices(Setting.SNAPSHOT_BYTES)));
+            Math.min(
+                byteCount, Collections.max(profile.getChoices(ClusterSettings.SNAPSHOT_BYTES)));
       }
       if (profile.choices().containsKey(size)
           && 2.0 * byteCount
               > bytesPerMilli
-                  * Collections.min(profile.getChoices(Setting.ELECTION_TIMEOUT)).toMillis()) {
+                  * Collections.min(profile.getChoices(EnvironmentSettings.ELECTION_TIMEOUT))
+                      .toMillis()) {
         throw source.createError(
             "network.bandwidth must transmit "
                 + size.getKey()

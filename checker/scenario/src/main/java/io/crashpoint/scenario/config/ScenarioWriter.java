@@ -1,15 +1,16 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Script;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -38,7 +39,7 @@ public final class ScenarioWriter {
         .append(scenario.seed())
         .append('\n');
     Map<String, Map<String, String>> sections = new LinkedHashMap<>();
-    for (Setting<?> setting : Setting.listSettings()) {
+    for (Setting<?> setting : Settings.listSettings()) {
       if (!setting.isGeneratorInput()) {
         String[] path = setting.getKey().split("\\.", 2);
         sections

@@ -1,6 +1,6 @@
 package io.crashpoint.scenario.config;
 
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.Setting;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package io.crashpoint.scenario.config;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Parameter;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
 import java.util.HashMap;

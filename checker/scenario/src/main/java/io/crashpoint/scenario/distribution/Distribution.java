@@ -1,7 +1,11 @@
 package io.crashpoint.scenario.distribution;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -74,13 +78,13 @@ public final class Distribution {
   /** The kinds of focused run. */
   public enum RunKind {
     /** Only races. */
-    RACES(36, Setting.RANDOM_STEPS, 3, 5),
+    RACES(36, FaultSettings.RANDOM_STEPS, 3, 5),
     /** Several rare features, each drawn independently. */
-    MIXED(40, Setting.RANDOM_STEPS, 0, 2),
+    MIXED(40, FaultSettings.RANDOM_STEPS, 0, 2),
     /** One large size. It has a kind of its own, because it multiplies the cost of other steps. */
-    LARGE_SIZE(13, Setting.LARGE_SIZE_PERCENT, 1, 1),
+    LARGE_SIZE(13, TrafficSettings.LARGE_SIZE_PERCENT, 1, 1),
     /** Faults that are repeated. */
-    CYCLE(11, Setting.CYCLE_PERCENT, 0, 0);
+    CYCLE(11, FaultSettings.CYCLE_PERCENT, 0, 0);
 
     public final int weight;
 
@@ -153,41 +157,41 @@ public final class Distribution {
 
   /** The parts of a race. */
   public enum RacePart {
-    INSTALL(Role.ACTIVITY, 8, Setting.INSTALLS),
-    TRUNCATION(Role.ACTIVITY, 6, Setting.LEADER_CHANGES),
-    ELECTION(Role.ACTIVITY, 4, Setting.LEADER_CHANGES),
-    VOTER_CHANGE(Role.ACTIVITY, 2, Setting.VOTER_CHANGES),
-    JOIN(Role.ACTIVITY, 2, Setting.VOTER_CHANGES),
-    SNAPSHOT(Role.ACTIVITY, 2, Setting.RANDOM_STEPS),
-    REPLICATION(Role.ACTIVITY, 3, Setting.WRITES),
+    INSTALL(Role.ACTIVITY, 8, FaultSettings.INSTALLS),
+    TRUNCATION(Role.ACTIVITY, 6, FaultSettings.LEADER_CHANGES),
+    ELECTION(Role.ACTIVITY, 4, FaultSettings.LEADER_CHANGES),
+    VOTER_CHANGE(Role.ACTIVITY, 2, FaultSettings.VOTER_CHANGES),
+    JOIN(Role.ACTIVITY, 2, FaultSettings.VOTER_CHANGES),
+    SNAPSHOT(Role.ACTIVITY, 2, FaultSettings.RANDOM_STEPS),
+    REPLICATION(Role.ACTIVITY, 3, TrafficSettings.WRITES),
 
-    STALL(Role.OVERLAP, 25, Setting.PAUSES),
-    STATE_MACHINE_ERROR(Role.OVERLAP, 3, Setting.STATE_MACHINE_ERRORS),
-    RESOURCE_LIMIT(Role.OVERLAP, 2, Setting.RESOURCE_LIMITS),
-    CLOCK_JUMP(Role.OVERLAP, 5, Setting.CLOCK_JUMPS),
-    STALLED_SNAPSHOT(Role.OVERLAP, 15, Setting.PAUSES),
-    OWN_SNAPSHOT(Role.OVERLAP, 15, Setting.RANDOM_STEPS),
-    PEER_SNAPSHOT(Role.OVERLAP, 15, Setting.RANDOM_STEPS),
-    LATE_DELIVERY(Role.OVERLAP, 20, Setting.REORDER_PERCENT),
-    REDELIVERY(Role.OVERLAP, 10, Setting.DUPLICATE_PERCENT),
-    WRITES(Role.OVERLAP, 15, Setting.WRITES),
-    READS(Role.OVERLAP, 10, Setting.READ_PERCENT),
-    TRANSFER(Role.OVERLAP, 5, Setting.LEADER_CHANGES),
+    STALL(Role.OVERLAP, 25, FaultSettings.PAUSES),
+    STATE_MACHINE_ERROR(Role.OVERLAP, 3, FaultSettings.STATE_MACHINE_ERRORS),
+    RESOURCE_LIMIT(Role.OVERLAP, 2, FaultSettings.RESOURCE_LIMITS),
+    CLOCK_JUMP(Role.OVERLAP, 5, FaultSettings.CLOCK_JUMPS),
+    STALLED_SNAPSHOT(Role.OVERLAP, 15, FaultSettings.PAUSES),
+    OWN_SNAPSHOT(Role.OVERLAP, 15, FaultSettings.RANDOM_STEPS),
+    PEER_SNAPSHOT(Role.OVERLAP, 15, FaultSettings.RANDOM_STEPS),
+    LATE_DELIVERY(Role.OVERLAP, 20, EnvironmentSettings.REORDER_PERCENT),
+    REDELIVERY(Role.OVERLAP, 10, EnvironmentSettings.DUPLICATE_PERCENT),
+    WRITES(Role.OVERLAP, 15, TrafficSettings.WRITES),
+    READS(Role.OVERLAP, 10, TrafficSettings.READ_PERCENT),
+    TRANSFER(Role.OVERLAP, 5, FaultSettings.LEADER_CHANGES),
 
-    CRASH(Role.INTERRUPTION, 8, Setting.CRASHES),
-    RESTART_AS_LEADER(Role.INTERRUPTION, 3, Setting.CRASHES),
-    NEW_ELECTION(Role.INTERRUPTION, 6, Setting.LEADER_CHANGES),
-    SLOW_CALL(Role.INTERRUPTION, 4, Setting.SLOW_CALLS),
-    IO_ERROR(Role.INTERRUPTION, 2, Setting.IO_ERRORS),
-    PARTITION(Role.INTERRUPTION, 2, Setting.PARTITIONS),
-    NEW_VOTER_CHANGE(Role.INTERRUPTION, 1, Setting.VOTER_CHANGES),
-    REMOVAL(Role.INTERRUPTION, 1, Setting.VOTER_CHANGES),
-    NEW_INSTALL(Role.INTERRUPTION, 4, Setting.INSTALLS),
-    LEADER_SNAPSHOT(Role.INTERRUPTION, 1, Setting.RANDOM_STEPS),
-    PAUSE(Role.INTERRUPTION, 1, Setting.PAUSES),
-    CLEAN_STOP(Role.INTERRUPTION, 2, Setting.CLEAN_STOPS),
-    DISK_LOSS(Role.INTERRUPTION, 1, Setting.LOST_DISK_PERCENT),
-    DISK_ROLLBACK(Role.INTERRUPTION, 1, Setting.DISK_ROLLBACK_PERCENT);
+    CRASH(Role.INTERRUPTION, 8, FaultSettings.CRASHES),
+    RESTART_AS_LEADER(Role.INTERRUPTION, 3, FaultSettings.CRASHES),
+    NEW_ELECTION(Role.INTERRUPTION, 6, FaultSettings.LEADER_CHANGES),
+    SLOW_CALL(Role.INTERRUPTION, 4, FaultSettings.SLOW_CALLS),
+    IO_ERROR(Role.INTERRUPTION, 2, FaultSettings.IO_ERRORS),
+    PARTITION(Role.INTERRUPTION, 2, FaultSettings.PARTITIONS),
+    NEW_VOTER_CHANGE(Role.INTERRUPTION, 1, FaultSettings.VOTER_CHANGES),
+    REMOVAL(Role.INTERRUPTION, 1, FaultSettings.VOTER_CHANGES),
+    NEW_INSTALL(Role.INTERRUPTION, 4, FaultSettings.INSTALLS),
+    LEADER_SNAPSHOT(Role.INTERRUPTION, 1, FaultSettings.RANDOM_STEPS),
+    PAUSE(Role.INTERRUPTION, 1, FaultSettings.PAUSES),
+    CLEAN_STOP(Role.INTERRUPTION, 2, FaultSettings.CLEAN_STOPS),
+    DISK_LOSS(Role.INTERRUPTION, 1, FaultSettings.LOST_DISK_PERCENT),
+    DISK_ROLLBACK(Role.INTERRUPTION, 1, FaultSettings.DISK_ROLLBACK_PERCENT);
 
     public final Role role;
     public final int weight;
@@ -228,7 +232,7 @@ public final class Distribution {
 
   private static Map<Setting<?>, List<List<?>>> parseTable() {
     Map<String, Setting<?>> settingsByKey = new HashMap<>();
-    Setting.listSettings().forEach(setting -> settingsByKey.put(setting.getKey(), setting));
+    Settings.listSettings().forEach(setting -> settingsByKey.put(setting.getKey(), setting));
     Map<Setting<?>, List<List<?>>> cellsBySetting = new HashMap<>();
     for (String line : SETTINGS.lines().skip(1).toList()) {
       String[] cells = line.split("\\|", -1);

@@ -4,14 +4,16 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
-import static io.crashpoint.scenario.step.Nodes.ALL;
-import static io.crashpoint.scenario.step.Nodes.LEADER;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.LEADER;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 
 /**
@@ -27,7 +29,7 @@ final class DiskLossGenerator {
     this.settings = settings;
     this.random = random;
     this.steps = steps;
-    fullSize = settings.getValue(Setting.FULL_SIZE);
+    fullSize = settings.getValue(ClusterSettings.FULL_SIZE);
   }
 
   /**
@@ -79,7 +81,7 @@ final class DiskLossGenerator {
         new Step.Snapshot(random.nextBoolean() ? ALL : LEADER));
     if (fullSize || steps.drawOption(RARELY)) {
       steps.addStep(new Step.RollBackDisk(node, drawEventCount()));
-    } else if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
+    } else if (settings.getLong(FaultSettings.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
       addRollbackAmongFormerVoters(node, voterChanges);
     } else if (steps.drawOption(SOMETIMES)) {
       addRollbackInElection(node, voters);
@@ -119,7 +121,7 @@ final class DiskLossGenerator {
     Step pause =
         new Step.Wait(
             settings
-                .getValue(Setting.DISK_LATENCY)
+                .getValue(EnvironmentSettings.DISK_LATENCY)
                 .multipliedBy(12)
                 .plus(FaultEffect.DEFAULT_DOWNTIME));
     steps.addWrites(3, true);
@@ -128,7 +130,8 @@ final class DiskLossGenerator {
     if (steps.drawOption(USUALLY)) {
       steps.addStep(new Step.Transfer(node));
       steps.addStep(
-          new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(3).dividedBy(2)));
+          new Step.Wait(
+              settings.getValue(EnvironmentSettings.NETWORK_DELAY).multipliedBy(3).dividedBy(2)));
     }
     steps.addStep(new Step.Elect(node));
     steps.addStep(new Step.Isolate(node));

@@ -3,15 +3,16 @@ package io.crashpoint.scenario.generation;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
-import static io.crashpoint.scenario.step.Nodes.ALL;
-import static io.crashpoint.scenario.step.Nodes.LEADER;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.LEADER;
 
 import io.crashpoint.scenario.seed.Branch;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
@@ -31,13 +32,13 @@ final class FollowUpGenerator {
   private final boolean steadyStatePermitted;
 
   FollowUpGenerator(Settings settings, long seed, Branch branch, ResolvedProfile profile) {
-    steadyStatePermitted = profile.isPermitted(Setting.STEADY_STATE_PERCENT);
+    steadyStatePermitted = profile.isPermitted(FaultSettings.STEADY_STATE_PERCENT);
     random =
         new RandomStream(Digests.combine(seed, branch.stepCount()), "follow-up", branch.variant());
     steps = new StepList(settings, random, profile);
     node = Nodes.createSingleton(branch.node());
-    peers = Nodes.createRange(settings.getInt(Setting.VOTERS)).minus(node);
-    fullSize = settings.getValue(Setting.FULL_SIZE);
+    peers = Nodes.createRange(settings.getInt(ClusterSettings.VOTERS)).minus(node);
+    fullSize = settings.getValue(ClusterSettings.FULL_SIZE);
   }
 
   List<Step> generateSteps() {

@@ -4,14 +4,16 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
-import static io.crashpoint.scenario.step.Nodes.ALL;
-import static io.crashpoint.scenario.step.Nodes.LEADER;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.LEADER;
 
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.time.Duration;
 
@@ -29,7 +31,7 @@ final class InstallGenerator {
     this.random = random;
     this.steps = steps;
     this.voterChanges = voterChanges;
-    fullSize = settings.getValue(Setting.FULL_SIZE);
+    fullSize = settings.getValue(ClusterSettings.FULL_SIZE);
   }
 
   /**
@@ -43,7 +45,7 @@ final class InstallGenerator {
             ? random.drawNodes(voterChanges.getVoters().minus(first), 1)
             : Nodes.NONE;
     boolean diverged = steps.drawOption(SOMETIMES);
-    boolean down = steps.drawOption(fullSize ? RARELY : SOMETIMES, Setting.CRASHES);
+    boolean down = steps.drawOption(fullSize ? RARELY : SOMETIMES, FaultSettings.CRASHES);
     steps.addStepIf(!fullSize && steps.drawOption(SOMETIMES), new Step.Snapshot(first));
     steps.addStepIf(diverged, new Step.Elect(first));
     steps.addStep(new Step.Isolate(first));
@@ -62,7 +64,7 @@ final class InstallGenerator {
     }
     steps.addStep(new Step.Snapshot(fullSize || random.nextBoolean() ? LEADER : ALL));
     steps.addStep(USUALLY, new Step.Write(random.drawBetween(1, 10), random.nextInt(2) == 1));
-    if (random.drawPercent(settings.getLong(Setting.INSTALL_CRASH_PERCENT))) {
+    if (random.drawPercent(settings.getLong(FaultSettings.INSTALL_CRASH_PERCENT))) {
       steps.addArmedFault(
           first,
           steps.drawCrash(steps.drawDuration(), Nodes.NONE),
@@ -76,7 +78,9 @@ final class InstallGenerator {
       steps.addStep(
           new Step.StallDisk(
               first,
-              settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(1, 12)),
+              settings
+                  .getValue(EnvironmentSettings.HEARTBEAT_INTERVAL)
+                  .multipliedBy(random.drawBetween(1, 12)),
               steps.drawExecutor()));
       steps.addStep(new Step.Snapshot(first, false));
     }
@@ -87,7 +91,10 @@ final class InstallGenerator {
               Duration.ofMillis(
                   random.drawBetween(
                       1,
-                      settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(2).toMillis()))));
+                      settings
+                          .getValue(EnvironmentSettings.HEARTBEAT_INTERVAL)
+                          .multipliedBy(2)
+                          .toMillis()))));
       boolean snapshot = random.nextInt(2) == 0;
       Nodes nodes = random.nextBoolean() ? first : ALL;
       steps.addStep(snapshot ? new Step.Snapshot(nodes) : new Step.Elect(nodes));
@@ -115,14 +122,18 @@ final class InstallGenerator {
   /** A stalled disk holds the transfer open; it is cut off, and resumes with a newer snapshot. */
   private void addInterruptedTransfer(Nodes node) {
     Duration stall =
-        settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
+        settings
+            .getValue(EnvironmentSettings.HEARTBEAT_INTERVAL)
+            .multipliedBy(random.drawBetween(2, 4));
     steps.addStep(new Step.StallDisk(node, stall, steps.drawExecutor()));
     steps.addStep(new Step.Wait(stall));
     steps.addStep(new Step.Isolate(node));
     steps.addStep(new Step.Write(random.drawBetween(1, 12)));
     steps.addStep(
         new Step.Wait(
-            settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(random.drawBetween(1, 4))));
+            settings
+                .getValue(EnvironmentSettings.ELECTION_TIMEOUT)
+                .multipliedBy(random.drawBetween(1, 4))));
     steps.addStep(new Step.Snapshot(LEADER));
     steps.addStep(new Step.Heal(node));
   }

@@ -4,13 +4,13 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
-import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.time.Duration;
 
@@ -91,10 +91,11 @@ final class LateMessageGenerator {
 
   /** The leader abandons the exchange, and serves clients again. */
   private void addTimeout() {
-    Duration timeout = settings.getValue(Setting.ELECTION_TIMEOUT);
+    Duration timeout = settings.getValue(EnvironmentSettings.ELECTION_TIMEOUT);
     steps.addStep(new Step.Wait(timeout.plus(random.drawMicros(timeout))));
     steps.addStep(requests);
-    steps.addStep(new Step.Wait(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(3)));
+    steps.addStep(
+        new Step.Wait(settings.getValue(EnvironmentSettings.NETWORK_DELAY).multipliedBy(3)));
   }
 
   /** Another leader saves a write, of which the first does not learn. */
@@ -127,7 +128,9 @@ final class LateMessageGenerator {
   /** Waits for {@code count} messages and as many syncs. */
   private void addLatencyWait(long count) {
     Duration latency =
-        settings.getValue(Setting.NETWORK_DELAY).plus(settings.getValue(Setting.DISK_LATENCY));
+        settings
+            .getValue(EnvironmentSettings.NETWORK_DELAY)
+            .plus(settings.getValue(EnvironmentSettings.DISK_LATENCY));
     steps.addStep(new Step.Wait(latency.multipliedBy(count)));
   }
 }

@@ -2,8 +2,8 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import java.util.Collection;

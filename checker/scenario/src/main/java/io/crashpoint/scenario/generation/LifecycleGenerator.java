@@ -6,12 +6,14 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.ChangeStage;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.NodeSet;
@@ -47,39 +49,43 @@ final class LifecycleGenerator {
     changeableChoices = profile.listChangeableChoices(settings);
     cleanStops =
         profile.target().getCapabilities().contains(Capability.CLEAN_STOP)
-            && (profile.isPermitted(Setting.CLEAN_STOPS)
-                || !profile.profile().choices().containsKey(Setting.CLEAN_STOPS));
-    voterChangesPermitted = profile.isPermitted(Setting.VOTER_CHANGES);
+            && (profile.isPermitted(FaultSettings.CLEAN_STOPS)
+                || !profile.profile().choices().containsKey(FaultSettings.CLEAN_STOPS));
+    voterChangesPermitted = profile.isPermitted(FaultSettings.VOTER_CHANGES);
     latentDamage =
-        settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(Setting.INSTALLS);
+        settings.getDiskModel() == DiskModel.CORRUPT && profile.isPermitted(FaultSettings.INSTALLS);
     lostFiles =
         settings.getDiskModel() == DiskModel.CORRUPT
-            && profile.isPermitted(Setting.DISK_ROLLBACK_PERCENT);
+            && profile.isPermitted(FaultSettings.DISK_ROLLBACK_PERCENT);
   }
 
   List<Runnable> listTemplates() {
     List<Runnable> templates = new ArrayList<>();
-    templates.addAll(Collections.nCopies(settings.getInt(Setting.CLEAN_STOPS), this::addCleanStop));
-    templates.addAll(Collections.nCopies(settings.getInt(Setting.CLOCK_JUMPS), this::addClockJump));
+    templates.addAll(
+        Collections.nCopies(settings.getInt(FaultSettings.CLEAN_STOPS), this::addCleanStop));
+    templates.addAll(
+        Collections.nCopies(settings.getInt(FaultSettings.CLOCK_JUMPS), this::addClockJump));
     templates.addAll(
         Collections.nCopies(
-            settings.getInt(Setting.STATE_MACHINE_ERRORS), this::addStateMachineError));
+            settings.getInt(FaultSettings.STATE_MACHINE_ERRORS), this::addStateMachineError));
     templates.addAll(
-        Collections.nCopies(settings.getInt(Setting.LEARNER_CHANGES), this::addLearnerChange));
+        Collections.nCopies(
+            settings.getInt(FaultSettings.LEARNER_CHANGES), this::addLearnerChange));
     if (!changeableChoices.isEmpty()) {
       templates.addAll(
-          Collections.nCopies(settings.getInt(Setting.RECONFIGURATIONS), this::addReconfiguration));
+          Collections.nCopies(
+              settings.getInt(FaultSettings.RECONFIGURATIONS), this::addReconfiguration));
     }
-    if (settings.getLong(Setting.UPGRADE_FROM) > 0) {
+    if (settings.getLong(ClusterSettings.UPGRADE_FROM) > 0) {
       // The other templates can then run between the two parts, on mixed builds.
       templates.add(
           () -> addUpgrade(random.drawNodes(voterChanges.getVoters(), random.nextInt(3))));
       templates.add(() -> addUpgrade(Nodes.createRange(settings.getNodeCount())));
     }
-    if (random.drawPercent(settings.getLong(Setting.REJOIN_PERCENT))) {
+    if (random.drawPercent(settings.getLong(FaultSettings.REJOIN_PERCENT))) {
       templates.add(this::addRejoin);
     }
-    if (random.drawPercent(settings.getLong(Setting.IDLE_PERCENT))) {
+    if (random.drawPercent(settings.getLong(FaultSettings.IDLE_PERCENT))) {
       templates.add(this::addIdlePeriod);
     }
     if (latentDamage && random.nextBoolean()) {
@@ -110,7 +116,8 @@ final class LifecycleGenerator {
       steps.addStep(SOMETIMES, new Step.Snapshot(node, false));
       steps.addStep(
           new Step.Wait(
-              random.drawMicros(settings.getValue(Setting.DISK_LATENCY).multipliedBy(4))));
+              random.drawMicros(
+                  settings.getValue(EnvironmentSettings.DISK_LATENCY).multipliedBy(4))));
     }
     if (steps.drawOption(SOMETIMES)) {
       addArmedCrash(node, 4, PhaseFilter.STOP);
@@ -130,7 +137,7 @@ final class LifecycleGenerator {
   }
 
   private void addArmedCrash(Nodes nodes, long callCount, PhaseFilter phase) {
-    if (settings.getLong(Setting.CRASHES) > 0) {
+    if (settings.getLong(FaultSettings.CRASHES) > 0) {
       steps.addArmedFault(
           nodes, steps.drawCrash(steps.drawDuration(), Nodes.NONE), callCount, phase);
     }
@@ -248,7 +255,7 @@ final class LifecycleGenerator {
         steps.addStep(new Step.Wait(steps.drawElectionSpan()));
       }
     }
-    if (settings.getLong(Setting.CRASHES) > 0 && random.nextBoolean()) {
+    if (settings.getLong(FaultSettings.CRASHES) > 0 && random.nextBoolean()) {
       steps.addCrash(random.nextBoolean() ? learners : Nodes.LEADER, steps.drawDuration());
     }
     steps.addStep(new Step.Heal(Nodes.ALL));
@@ -260,7 +267,7 @@ final class LifecycleGenerator {
   /** The learners need a snapshot, which may also be all that tells them of their promotion. */
   private void addLaggingLearners(Nodes learners) {
     steps.addStep(new Step.Isolate(learners));
-    boolean changed = steps.drawOption(HALF, Setting.VOTER_CHANGES);
+    boolean changed = steps.drawOption(HALF, FaultSettings.VOTER_CHANGES);
     if (changed) {
       voterChanges.addChange(Nodes.NONE, ChangeStage.COMMITTED);
     }
@@ -294,7 +301,7 @@ final class LifecycleGenerator {
     steps.addStep(new Step.Elect(peers));
     steps.addStep(new Step.Write(1));
     steps.addStep(new Step.Burst(random.drawBetween(1, 3), node, steps.drawOption(USUALLY)));
-    steps.addStep(new Step.Wait(settings.getValue(Setting.HEARTBEAT_INTERVAL)));
+    steps.addStep(new Step.Wait(settings.getValue(EnvironmentSettings.HEARTBEAT_INTERVAL)));
   }
 
   private void addLostFile() {
@@ -333,7 +340,8 @@ final class LifecycleGenerator {
     Nodes node = voterChanges.drawVoter();
     steps.addStep(SOMETIMES, new Step.Isolate(node));
     steps.addStep(SOMETIMES, new Step.Snapshot(Nodes.ALL));
-    Duration period = settings.getValue(Setting.ELECTION_TIMEOUT).multipliedBy(timeoutCount);
+    Duration period =
+        settings.getValue(EnvironmentSettings.ELECTION_TIMEOUT).multipliedBy(timeoutCount);
     steps.addStep(new Step.Wait(Collections.min(List.of(period, Duration.ofHours(1)))));
     steps.addStep(new Step.Heal(node));
     if (random.nextBoolean()) {

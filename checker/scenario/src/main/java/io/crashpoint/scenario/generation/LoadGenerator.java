@@ -3,12 +3,13 @@ package io.crashpoint.scenario.generation;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
-import static io.crashpoint.scenario.step.Nodes.ALL;
-import static io.crashpoint.scenario.step.Nodes.LEADER;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.LEADER;
 
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 
 /** Generates the step templates for a {@link SizePlan}, and for slow nodes. */
@@ -53,7 +54,7 @@ final class LoadGenerator {
     steps.addStepIf(snapshotFirst, new Step.Snapshot(ALL));
     // A crash would discard an entry that the leader cannot replicate.
     steps.addStep(new Step.Settle());
-    if (plan.settings().getLong(Setting.CRASHES) > 0) {
+    if (plan.settings().getLong(FaultSettings.CRASHES) > 0) {
       steps.addCrash(random.nextBoolean() ? ALL : node.plus(LEADER), steps.drawDuration());
     }
     steps.addWrites(4, true);
@@ -71,7 +72,7 @@ final class LoadGenerator {
     steps.addStep(new Step.Snapshot(LEADER));
     steps.addStep(new Step.Heal(node));
     steps.addStep(new Step.CatchUp(node));
-    if (plan.settings().getLong(Setting.CRASHES) > 0) {
+    if (plan.settings().getLong(FaultSettings.CRASHES) > 0) {
       steps.addCrash(node, steps.drawDuration());
     }
   }
@@ -81,7 +82,8 @@ final class LoadGenerator {
     steps.addStep(
         new Step.SlowDown(
             node,
-            random.drawMicros(plan.settings().getValue(Setting.ELECTION_TIMEOUT).dividedBy(2)),
+            random.drawMicros(
+                plan.settings().getValue(EnvironmentSettings.ELECTION_TIMEOUT).dividedBy(2)),
             steps.drawElectionSpan()));
   }
 
@@ -93,7 +95,7 @@ final class LoadGenerator {
       steps.addStep(new Step.Snapshot(ALL));
     }
     Nodes voters = Nodes.NONE;
-    if (plan.settings().getLong(Setting.VOTER_CHANGES) > 0) {
+    if (plan.settings().getLong(FaultSettings.VOTER_CHANGES) > 0) {
       voters =
           random.nextBoolean() ? voterChanges.getVoters() : voterChanges.drawNewVoters(Nodes.NONE);
     }

@@ -4,11 +4,12 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.ChangeStage;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 
 /**
@@ -57,7 +58,7 @@ final class MajorityGenerator {
       addRequestForFailedNode(minority, others);
     }
     steps.addStep(new Step.SettleMajority(minority.plus(others)));
-    if (failedRequest && profile.isPermitted(Setting.STEADY_STATE_PERCENT)) {
+    if (failedRequest && profile.isPermitted(FaultSettings.STEADY_STATE_PERCENT)) {
       steps.addStep(HALF, new Step.CheckSteadyState());
     }
   }
@@ -75,7 +76,7 @@ final class MajorityGenerator {
   /** An operator who does not know of the failure names a failed voter or spare. */
   private void addRequestForFailedNode(Nodes minority, Nodes spares) {
     steps.addWrites(2, true);
-    if (profile.isPermitted(Setting.VOTER_CHANGES)
+    if (profile.isPermitted(FaultSettings.VOTER_CHANGES)
         && !spares.isEmpty()
         && steps.drawOption(USUALLY)) {
       steps.addStep(new Step.Isolate(spares));
@@ -100,11 +101,13 @@ final class MajorityGenerator {
       case 3 -> steps.addStep(new Step.Isolate(node));
       default -> steps.addStep(new Step.Burst(random.drawBetween(1, 8), Nodes.LEADER));
     }
-    if (settings.getLong(Setting.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
+    if (settings.getLong(FaultSettings.VOTER_CHANGES) > 0 && steps.drawOption(SOMETIMES)) {
       voterChanges.addUnfinishedChange(node);
     }
     steps.addStep(
-        new Step.Wait(random.drawMicros(settings.getValue(Setting.NETWORK_DELAY).multipliedBy(4))));
+        new Step.Wait(
+            random.drawMicros(
+                settings.getValue(EnvironmentSettings.NETWORK_DELAY).multipliedBy(4))));
   }
 
   private void addFailure(Nodes minority, Nodes majority) {

@@ -2,13 +2,13 @@ package io.crashpoint.scenario.generation;
 
 import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
-import static io.crashpoint.scenario.step.Nodes.ALL;
-import static io.crashpoint.scenario.step.Nodes.LEADER;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.LEADER;
 
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 
 /** Generates steps that are drawn independently of each other. */
@@ -27,7 +27,7 @@ final class RandomStepGenerator {
   }
 
   void addRandomSteps() {
-    for (int index = 0; index < settings.getInt(Setting.RANDOM_STEPS); index++) {
+    for (int index = 0; index < settings.getInt(FaultSettings.RANDOM_STEPS); index++) {
       Nodes node = steps.drawOption(SOMETIMES) ? LEADER : voterChanges.drawVoter();
       switch (random.nextInt(16)) {
         case 0, 1 -> steps.addStep(new Step.Isolate(node));
@@ -46,7 +46,7 @@ final class RandomStepGenerator {
         case 13 -> steps.addStep(new Step.Wait(steps.drawDuration()));
         case 14 -> steps.addStep(new Step.Redeliver(node, random.nextInt(16)));
         default -> {
-          if (settings.getLong(Setting.VOTER_CHANGES) > 0) {
+          if (settings.getLong(FaultSettings.VOTER_CHANGES) > 0) {
             voterChanges.addUnfinishedChange(Nodes.NONE);
           }
         }

@@ -4,10 +4,14 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SettingChange;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
@@ -46,31 +50,32 @@ record ResolvedProfile(
   /** The capabilities without which a setting defaults to its simplest value. */
   private static final Map<Setting<?>, Set<Capability>> REQUIRED_CAPABILITIES =
       Map.ofEntries(
-          Map.entry(Setting.FOREIGN_FILES, Set.of(Capability.FOREIGN_FILES)),
-          Map.entry(Setting.SHORT_READS, Set.of(Capability.SHORT_READS)),
-          Map.entry(Setting.REPLAY_PERCENT, Set.of(Capability.STALE_MESSAGES)),
-          Map.entry(Setting.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING)),
-          Map.entry(Setting.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING)),
-          Map.entry(Setting.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY)),
-          Map.entry(Setting.DISK_ROLLBACK_PERCENT, Set.of(Capability.DISK_ROLLBACK_RECOVERY)),
-          Map.entry(Setting.CLEAN_STOPS, Set.of(Capability.CLEAN_STOP)),
-          Map.entry(Setting.CLOCK_JUMPS, Set.of(Capability.WALL_CLOCK_JUMPS)),
-          Map.entry(Setting.STATE_MACHINE_ERRORS, Set.of(Capability.STATE_MACHINE_ERROR_HANDLING)),
+          Map.entry(EnvironmentSettings.FOREIGN_FILES, Set.of(Capability.FOREIGN_FILES)),
+          Map.entry(EnvironmentSettings.SHORT_READS, Set.of(Capability.SHORT_READS)),
+          Map.entry(EnvironmentSettings.REPLAY_PERCENT, Set.of(Capability.STALE_MESSAGES)),
+          Map.entry(FaultSettings.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING)),
+          Map.entry(FaultSettings.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING)),
+          Map.entry(FaultSettings.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY)),
+          Map.entry(FaultSettings.DISK_ROLLBACK_PERCENT, Set.of(Capability.DISK_ROLLBACK_RECOVERY)),
+          Map.entry(FaultSettings.CLEAN_STOPS, Set.of(Capability.CLEAN_STOP)),
+          Map.entry(FaultSettings.CLOCK_JUMPS, Set.of(Capability.WALL_CLOCK_JUMPS)),
           Map.entry(
-              Setting.REJOIN_PERCENT,
+              FaultSettings.STATE_MACHINE_ERRORS, Set.of(Capability.STATE_MACHINE_ERROR_HANDLING)),
+          Map.entry(
+              FaultSettings.REJOIN_PERCENT,
               Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.LOST_DISK_RECOVERY)),
-          Map.entry(Setting.DEGENERATE_PERCENT, Set.of(Capability.ARBITRARY_COMMANDS)),
-          Map.entry(Setting.CLOCK_ORIGIN, Set.of(Capability.ANY_CLOCK_ORIGIN)),
-          Map.entry(Setting.LEARNER_CHANGES, Set.of(Capability.LEARNERS)),
-          Map.entry(Setting.MAJORITY_PERCENT, Set.of(Capability.PROGRESS_WITH_MAJORITY)),
-          Map.entry(Setting.STEADY_STATE_PERCENT, Set.of(Capability.STEADY_STATE)));
+          Map.entry(TrafficSettings.DEGENERATE_PERCENT, Set.of(Capability.ARBITRARY_COMMANDS)),
+          Map.entry(EnvironmentSettings.CLOCK_ORIGIN, Set.of(Capability.ANY_CLOCK_ORIGIN)),
+          Map.entry(FaultSettings.LEARNER_CHANGES, Set.of(Capability.LEARNERS)),
+          Map.entry(FaultSettings.MAJORITY_PERCENT, Set.of(Capability.PROGRESS_WITH_MAJORITY)),
+          Map.entry(FaultSettings.STEADY_STATE_PERCENT, Set.of(Capability.STEADY_STATE)));
 
   /**
    * Returns the profile for runs without an upgrade, and then for each of {@code earlierTargets}.
    */
   static List<ResolvedProfile> resolveAll(
       Profile profile, Target target, List<Target> earlierTargets) {
-    long number = Collections.max(profile.getChoices(Setting.UPGRADE_FROM));
+    long number = Collections.max(profile.getChoices(ClusterSettings.UPGRADE_FROM));
     if (number > earlierTargets.size()) {
       throw new ConfigException(
           "profile '%s': cluster.upgrade_from is %s, but --upgrade-from names %s earlier builds"
@@ -85,11 +90,11 @@ record ResolvedProfile(
 
   private static ResolvedProfile resolveProfile(Profile profile, Target target, int earlierCount) {
     Map<Setting<?>, List<?>> choices = new LinkedHashMap<>();
-    Setting.listSettings()
+    Settings.listSettings()
         .forEach(setting -> choices.put(setting, resolveChoices(profile, setting, target)));
-    if (profile.steps() == null && !profile.choices().containsKey(Setting.UPGRADE_FROM)) {
+    if (profile.steps() == null && !profile.choices().containsKey(ClusterSettings.UPGRADE_FROM)) {
       choices.put(
-          Setting.UPGRADE_FROM,
+          ClusterSettings.UPGRADE_FROM,
           LongStream.range(0, Math.max(1, 2L * earlierCount))
               .map(index -> index % 2 == 0 ? 0 : index / 2 + 1)
               .boxed()
@@ -129,8 +134,8 @@ record ResolvedProfile(
   private static void checkLoadSettings(
       Profile profile, Target target, SortedMap<String, List<String>> libraryChoices) {
     if (profile.steps() != null
-        || !profile.choices().containsKey(Setting.LOAD_PERCENT)
-        || Collections.max(profile.getChoices(Setting.LOAD_PERCENT)) == 0) {
+        || !profile.choices().containsKey(TrafficSettings.LOAD_PERCENT)
+        || Collections.max(profile.getChoices(TrafficSettings.LOAD_PERCENT)) == 0) {
       return;
     }
     target
@@ -172,10 +177,12 @@ record ResolvedProfile(
     SortedMap<String, List<String>> changeable = new TreeMap<>(libraryChoices);
     for (Setting<Long> setting : SettingChange.SHARED_SETTINGS) {
       // The run's timeouts allow for chunks that are somewhat smaller than its own.
-      long minimum = setting == Setting.SNAPSHOT_CHUNK_BYTES ? settings.getLong(setting) / 4 : 0;
+      long minimum =
+          setting == ClusterSettings.SNAPSHOT_CHUNK_BYTES ? settings.getLong(setting) / 4 : 0;
       // The run's own chunks are the only ones that are known to suit its bandwidth.
       long maximum =
-          setting == Setting.SNAPSHOT_CHUNK_BYTES && settings.getLong(Setting.BANDWIDTH) > 0
+          setting == ClusterSettings.SNAPSHOT_CHUNK_BYTES
+                  && settings.getLong(EnvironmentSettings.BANDWIDTH) > 0
               ? settings.getLong(setting)
               : Long.MAX_VALUE;
       changeable.put(
@@ -194,9 +201,9 @@ record ResolvedProfile(
     if (profile.steps() != null || profile.choices().containsKey(setting)) {
       return profile.getChoices(setting);
     }
-    if (setting == Setting.DISK_MODEL) {
+    if (setting == EnvironmentSettings.DISK_MODEL) {
       return target.getDiskModels().stream()
-          .map(Setting.DISK_MODEL.getType()::parse)
+          .map(EnvironmentSettings.DISK_MODEL.getType()::parse)
           .filter(model -> model != DiskModel.PROCESS || target.getDiskModels().size() == 1)
           // Damage may stop a cluster before its run is full-size.
           .filter(
@@ -214,8 +221,11 @@ record ResolvedProfile(
                       .stream())
           .toList();
     }
-    if (setting == Setting.VOTERS && !target.getCapabilities().contains(Capability.SMALL_GROUPS)) {
-      return profile.getChoices(Setting.VOTERS).stream().filter(count -> count >= 3).toList();
+    if (setting == ClusterSettings.VOTERS
+        && !target.getCapabilities().contains(Capability.SMALL_GROUPS)) {
+      return profile.getChoices(ClusterSettings.VOTERS).stream()
+          .filter(count -> count >= 3)
+          .toList();
     }
     boolean unsupported =
         !target

@@ -7,13 +7,15 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.distribution.Distribution;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,8 +49,8 @@ final class ResourceGenerator {
   List<Runnable> listTemplates() {
     List<Runnable> templates =
         new ArrayList<>(
-            Collections.nCopies(settings.getInt(Setting.RESOURCE_LIMITS), this::addLimit));
-    if (random.drawPercent(settings.getLong(Setting.CYCLE_PERCENT))) {
+            Collections.nCopies(settings.getInt(FaultSettings.RESOURCE_LIMITS), this::addLimit));
+    if (random.drawPercent(settings.getLong(FaultSettings.CYCLE_PERCENT))) {
       for (int index = 0; index < Distribution.CYCLE_COUNT; index++) {
         templates.add(steps.drawOption(SOMETIMES) ? this::addPersistentFault : this::addCycle);
       }
@@ -134,7 +136,7 @@ final class ResourceGenerator {
     while (count < MAX_REPETITION_COUNT && SOMETIMES.drawOutcome(random)) {
       count *= 2;
     }
-    boolean automatic = settings.getLong(Setting.SNAPSHOT_INTERVAL) > 0;
+    boolean automatic = settings.getLong(ClusterSettings.SNAPSHOT_INTERVAL) > 0;
     steps.addStep(
         new Step.RepeatCycle(count, heal, steps.drawOption(automatic ? SOMETIMES : USUALLY)));
   }
@@ -149,7 +151,9 @@ final class ResourceGenerator {
   private void addStalledTransfer(Nodes node) {
     steps.addLag(node);
     Duration stall =
-        settings.getValue(Setting.HEARTBEAT_INTERVAL).multipliedBy(random.drawBetween(2, 4));
+        settings
+            .getValue(EnvironmentSettings.HEARTBEAT_INTERVAL)
+            .multipliedBy(random.drawBetween(2, 4));
     steps.addStep(
         new Step.StallDisk(
             node, stall.multipliedBy(2), steps.drawOption(USUALLY) ? 0 : steps.drawExecutor()));
@@ -158,13 +162,13 @@ final class ResourceGenerator {
   }
 
   private void addInterruption(Nodes node, long callCount, PhaseFilter phase) {
-    if (settings.getLong(Setting.IO_ERRORS) > 0 && steps.drawOption(SOMETIMES)) {
+    if (settings.getLong(FaultSettings.IO_ERRORS) > 0 && steps.drawOption(SOMETIMES)) {
       steps.addArmedFault(
           node, FaultEffect.drawIoError(FaultKind.ENOSPC, random), callCount, phase);
-    } else if (settings.getLong(Setting.CRASHES) > 0) {
+    } else if (settings.getLong(FaultSettings.CRASHES) > 0) {
       // A power loss mostly takes the unsynced files that would be left over.
       boolean kill =
-          settings.getLong(Setting.PROCESS_KILL_PERCENT) > 0 && steps.drawOption(USUALLY);
+          settings.getLong(FaultSettings.PROCESS_KILL_PERCENT) > 0 && steps.drawOption(USUALLY);
       FaultEffect effect =
           kill
               ? FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL)

@@ -2,16 +2,18 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SettingChange;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import java.util.ArrayList;
@@ -81,7 +83,7 @@ final class ScriptResolver {
     Set<Capability> capabilities = resolved.target().getCapabilities();
     RandomStream random = new RandomStream(seed, "random-faults", 0);
     StepList drawn =
-        new StepList(settings.withValue(Setting.PROCESS_KILL_PERCENT, 30L), random, resolved);
+        new StepList(settings.withValue(FaultSettings.PROCESS_KILL_PERCENT, 30L), random, resolved);
     List<Step> steps = new ArrayList<>();
     for (Step step : script) {
       if (!(step instanceof Step.RandomFaults faults)) {
@@ -92,7 +94,9 @@ final class ScriptResolver {
         int kind = random.nextInt(4);
         FaultEffect effect;
         if (kind == 0) {
-          effect = FaultEffect.drawSlowCall(random, settings.getValue(Setting.ELECTION_TIMEOUT));
+          effect =
+              FaultEffect.drawSlowCall(
+                  random, settings.getValue(EnvironmentSettings.ELECTION_TIMEOUT));
         } else if (kind == 1 && capabilities.contains(Capability.IO_ERROR_HANDLING)) {
           effect = FaultEffect.drawIoError(random.drawElement(FaultKind.IO_ERRORS), random);
         } else {

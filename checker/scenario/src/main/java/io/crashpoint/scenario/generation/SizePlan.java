@@ -1,6 +1,6 @@
 package io.crashpoint.scenario.generation;
 
-import io.crashpoint.scenario.step.Settings;
+import io.crashpoint.scenario.setting.Settings;
 import java.util.SortedMap;
 
 /**

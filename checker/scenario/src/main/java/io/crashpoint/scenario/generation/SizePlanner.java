@@ -7,10 +7,14 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.distribution.SizeDistribution;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.SizeLimits;
@@ -61,16 +65,16 @@ final class SizePlanner {
   /** Besides the generator's inputs, these multiply the cost of each entry or chunk. */
   private static final Set<Setting<?>> COST_FACTORS =
       Set.of(
-          Setting.VOTERS,
-          Setting.VALUE_BYTES,
-          Setting.READ_PERCENT,
-          Setting.SNAPSHOT_INTERVAL,
-          Setting.DISK_STALL_PERCENT,
-          Setting.LOSS_PERCENT,
-          Setting.DUPLICATE_PERCENT,
-          Setting.REORDER_PERCENT,
-          Setting.REPLAY_PERCENT,
-          Setting.DEGENERATE_PERCENT);
+          ClusterSettings.VOTERS,
+          TrafficSettings.VALUE_BYTES,
+          TrafficSettings.READ_PERCENT,
+          ClusterSettings.SNAPSHOT_INTERVAL,
+          EnvironmentSettings.DISK_STALL_PERCENT,
+          EnvironmentSettings.LOSS_PERCENT,
+          EnvironmentSettings.DUPLICATE_PERCENT,
+          EnvironmentSettings.REORDER_PERCENT,
+          EnvironmentSettings.REPLAY_PERCENT,
+          TrafficSettings.DEGENERATE_PERCENT);
 
   // The value of each quantity that doubles the CPU time of a small run: journal/sizes.md.
   private static final long DOUBLING_COMMAND_BYTES = 4_000_000;
@@ -103,15 +107,16 @@ final class SizePlanner {
 
   SizePlan drawPlan() {
     boolean underLoad = false;
-    if (random.drawPercent(settings.getLong(Setting.LARGE_SIZE_PERCENT))) {
+    if (random.drawPercent(settings.getLong(TrafficSettings.LARGE_SIZE_PERCENT))) {
       if (random.nextBoolean()) {
         maximizeLibrarySettings();
       }
       enlargeQuantity();
-      if (!isGiven(Setting.ENCODED_MESSAGES)) {
-        settings = settings.withValue(Setting.ENCODED_MESSAGES, true);
+      if (!isGiven(EnvironmentSettings.ENCODED_MESSAGES)) {
+        settings = settings.withValue(EnvironmentSettings.ENCODED_MESSAGES, true);
       }
-    } else if (random.drawPercent(settings.getLong(Setting.LOAD_PERCENT)) && isLoadSupported()) {
+    } else if (random.drawPercent(settings.getLong(TrafficSettings.LOAD_PERCENT))
+        && isLoadSupported()) {
       underLoad = true;
       prepareLoad();
     }
@@ -124,7 +129,8 @@ final class SizePlanner {
    * No library keeps a leader if single messages occupy a link for longer than heartbeats can wait.
    */
   private void limitMessageSizes() {
-    for (Setting<Long> size : List.of(Setting.SNAPSHOT_CHUNK_BYTES, Setting.VALUE_BYTES)) {
+    for (Setting<Long> size :
+        List.of(ClusterSettings.SNAPSHOT_CHUNK_BYTES, TrafficSettings.VALUE_BYTES)) {
       if (!isGiven(size) && settings.getLong(size) > getMaxMessageBytes()) {
         settings = settings.withValue(size, getMaxMessageBytes());
       }
@@ -133,12 +139,18 @@ final class SizePlanner {
 
   /** Returns what the bandwidth that the profile gives transmits in a heartbeat interval. */
   private long getMaxMessageBytes() {
-    double bandwidth = isGiven(Setting.BANDWIDTH) ? settings.getLong(Setting.BANDWIDTH) : 0;
+    double bandwidth =
+        isGiven(EnvironmentSettings.BANDWIDTH)
+            ? settings.getLong(EnvironmentSettings.BANDWIDTH)
+            : 0;
     return bandwidth == 0
         ? Long.MAX_VALUE
         : Math.max(
             MIN_CHUNK_BYTES,
-            (long) (bandwidth * settings.getMicros(Setting.HEARTBEAT_INTERVAL) / ValueType.SECOND));
+            (long)
+                (bandwidth
+                    * settings.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL)
+                    / ValueType.SECOND));
   }
 
   private long getMaxChunkBytes() {
@@ -155,10 +167,11 @@ final class SizePlanner {
                 needed ->
                     !LibrarySettings.isGiven(profile, needed.getKey())
                         || needed.getValue().equals(library.get(needed.getKey())))
-        && !(isGiven(Setting.RECONFIGURATIONS) && settings.getLong(Setting.RECONFIGURATIONS) > 0)
-        && (isGiven(Setting.LOAD_PERCENT)
+        && !(isGiven(FaultSettings.RECONFIGURATIONS)
+            && settings.getLong(FaultSettings.RECONFIGURATIONS) > 0)
+        && (isGiven(TrafficSettings.LOAD_PERCENT)
             || (target.getCapabilities().contains(Capability.PROGRESS_UNDER_LOAD)
-                && settings.getLong(Setting.UPGRADE_FROM) == 0));
+                && settings.getLong(ClusterSettings.UPGRADE_FROM) == 0));
   }
 
   /** A low limit of the library would split a large quantity before it reaches most code. */
@@ -179,9 +192,9 @@ final class SizePlanner {
     List<Runnable> choices = new ArrayList<>();
     // Large commands fill the chunks of a snapshot.
     boolean chunksFit =
-        !isGiven(Setting.SNAPSHOT_CHUNK_BYTES)
-            || settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES) <= getMaxMessageBytes();
-    if (limits.maxCommandBytes() > 0 && !isGiven(Setting.VALUE_BYTES) && chunksFit) {
+        !isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
+            || settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES) <= getMaxMessageBytes();
+    if (limits.maxCommandBytes() > 0 && !isGiven(TrafficSettings.VALUE_BYTES) && chunksFit) {
       choices.add(this::enlargeCommands);
       choices.add(this::enlargeCommands);
     }
@@ -189,9 +202,9 @@ final class SizePlanner {
       choices.add(this::multiplyEntries);
     }
     if (limits.maxSnapshotBytes() > 0
-        && !isGiven(Setting.SNAPSHOT_BYTES)
-        && !isGiven(Setting.SNAPSHOT_CHUNK_BYTES)
-        && !settings.getValue(Setting.FULL_SIZE)) {
+        && !isGiven(ClusterSettings.SNAPSHOT_BYTES)
+        && !isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
+        && !settings.getValue(ClusterSettings.FULL_SIZE)) {
       choices.add(this::enlargeSnapshots);
       choices.add(this::multiplyChunks);
     }
@@ -222,10 +235,10 @@ final class SizePlanner {
     if (batchBytes > SHORT_RUN_BYTES) {
       shortenRun();
     }
-    if (!isGiven(Setting.SNAPSHOT_CHUNK_BYTES)) {
+    if (!isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)) {
       long chunkBytes = Math.min(getMaxChunkBytes(), commandBytes / FEW_CHUNK_COUNT);
-      if (chunkBytes > settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES)) {
-        settings = settings.withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+      if (chunkBytes > settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES)) {
+        settings = settings.withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, chunkBytes);
       }
     }
   }
@@ -236,7 +249,7 @@ final class SizePlanner {
   }
 
   private void shortenRun() {
-    if (settings.getValue(Setting.FULL_SIZE)) {
+    if (settings.getValue(ClusterSettings.FULL_SIZE)) {
       return;
     }
     shortened = true;
@@ -244,10 +257,10 @@ final class SizePlanner {
     settings =
         Settings.create(
             setting -> {
-              if (isGiven(setting) || setting.equals(Setting.PROCESS_KILL_PERCENT)) {
+              if (isGiven(setting) || setting.equals(FaultSettings.PROCESS_KILL_PERCENT)) {
                 return drawn.getValue(setting);
               }
-              if (setting.equals(Setting.CRASHES)) {
+              if (setting.equals(FaultSettings.CRASHES)) {
                 return 1L;
               }
               boolean costly = setting.isGeneratorInput() || COST_FACTORS.contains(setting);
@@ -261,17 +274,17 @@ final class SizePlanner {
     if (entryCount > SHORT_RUN_COUNT) {
       shortenRun();
     }
-    long recordBytes = settings.getLong(Setting.VALUE_BYTES) / 2 + RECORD_OVERHEAD_BYTES;
+    long recordBytes = settings.getLong(TrafficSettings.VALUE_BYTES) / 2 + RECORD_OVERHEAD_BYTES;
     entryCount = Math.min(entryCount, MAX_SERIES_BYTES / recordBytes);
     LogRetention retention = target.getLogRetention(settings.createNodeSettings(library));
     if (retention != null && retention.segmentBytes() > 0) {
       long entriesPerFile = Math.min(entryCount, retention.segmentBytes() / recordBytes + 1);
       entryCount = Math.min(entryCount, MAX_SERIES_FILE_COUNT * entriesPerFile);
     }
-    long interval = settings.getLong(Setting.SNAPSHOT_INTERVAL);
+    long interval = settings.getLong(ClusterSettings.SNAPSHOT_INTERVAL);
     if (interval > 0) {
       long snapshotCount =
-          MAX_SERIES_SNAPSHOT_BYTES / (settings.getLong(Setting.SNAPSHOT_BYTES) + 1);
+          MAX_SERIES_SNAPSHOT_BYTES / (settings.getLong(ClusterSettings.SNAPSHOT_BYTES) + 1);
       entryCount = Math.min(entryCount, interval * Math.min(MAX_SERIES_FILE_COUNT, snapshotCount));
     }
   }
@@ -306,7 +319,7 @@ final class SizePlanner {
     long maximum = Math.min(getMaxChunkCount(), limits.maxSnapshotBytes() / chunkBytes);
     long chunkCount = createDistribution().drawValue(MIN_COUNT, maximum, DOUBLING_CHUNK_COUNT);
     enlargeSnapshotSize(chunkCount * chunkBytes, chunkBytes);
-    settings = settings.withValue(Setting.SNAPSHOT_INTERVAL, getGivenSnapshotInterval());
+    settings = settings.withValue(ClusterSettings.SNAPSHOT_INTERVAL, getGivenSnapshotInterval());
   }
 
   private long getMaxChunkCount() {
@@ -314,7 +327,9 @@ final class SizePlanner {
   }
 
   private long getGivenSnapshotInterval() {
-    return isGiven(Setting.SNAPSHOT_INTERVAL) ? settings.getLong(Setting.SNAPSHOT_INTERVAL) : 0;
+    return isGiven(ClusterSettings.SNAPSHOT_INTERVAL)
+        ? settings.getLong(ClusterSettings.SNAPSHOT_INTERVAL)
+        : 0;
   }
 
   private void enlargeSnapshotSize(long snapshotBytes, long chunkBytes) {
@@ -329,13 +344,13 @@ final class SizePlanner {
   private void setSnapshotSize(long snapshotBytes, long chunkBytes) {
     settings =
         settings
-            .withValue(Setting.SNAPSHOT_BYTES, snapshotBytes)
-            .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+            .withValue(ClusterSettings.SNAPSHOT_BYTES, snapshotBytes)
+            .withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, chunkBytes);
   }
 
   /** A slow transfer takes up to 64 election timeouts, and each chunk a part of a heartbeat. */
   private void prepareLoad() {
-    settings = settings.withValue(Setting.RECONFIGURATIONS, 0L);
+    settings = settings.withValue(FaultSettings.RECONFIGURATIONS, 0L);
     target
         .getLoadSettings()
         .forEach(
@@ -344,22 +359,26 @@ final class SizePlanner {
                 library.put(name, value);
               }
             });
-    if (isGiven(Setting.BANDWIDTH) || !SOMETIMES.drawOutcome(random)) {
+    if (isGiven(EnvironmentSettings.BANDWIDTH) || !SOMETIMES.drawOutcome(random)) {
       return;
     }
     long chunkMicros =
-        settings.getMicros(Setting.HEARTBEAT_INTERVAL) * random.drawBetween(2, 8) / 8;
-    if (!isGiven(Setting.SNAPSHOT_BYTES)
-        && !isGiven(Setting.SNAPSHOT_CHUNK_BYTES)
-        && !settings.getValue(Setting.FULL_SIZE)) {
+        settings.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL) * random.drawBetween(2, 8) / 8;
+    if (!isGiven(ClusterSettings.SNAPSHOT_BYTES)
+        && !isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
+        && !settings.getValue(ClusterSettings.FULL_SIZE)) {
       long timeoutCount = createDistribution().drawValue(2, 64, 4);
-      long chunkCount = timeoutCount * settings.getMicros(Setting.ELECTION_TIMEOUT) / chunkMicros;
+      long chunkCount =
+          timeoutCount * settings.getMicros(EnvironmentSettings.ELECTION_TIMEOUT) / chunkMicros;
       setSnapshotSize(Math.min(getMaxChunkCount(), chunkCount) * 1024, 1024);
     }
     long messageBytes =
         Math.max(
-            settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES), settings.getLong(Setting.VALUE_BYTES));
-    settings = settings.withValue(Setting.BANDWIDTH, messageBytes * ValueType.SECOND / chunkMicros);
+            settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES),
+            settings.getLong(TrafficSettings.VALUE_BYTES));
+    settings =
+        settings.withValue(
+            EnvironmentSettings.BANDWIDTH, messageBytes * ValueType.SECOND / chunkMicros);
   }
 
   private SizeDistribution createDistribution() {

@@ -1,9 +1,9 @@
 package io.crashpoint.scenario.generation;
 
 import io.crashpoint.scenario.distribution.Distribution;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import java.util.List;
 import java.util.Set;
 

@@ -1,14 +1,18 @@
 package io.crashpoint.scenario.generation;
 
-import static io.crashpoint.scenario.step.Nodes.ALL;
+import static io.crashpoint.scenario.setting.Nodes.ALL;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 
 /**
  * Generates the crashes, I/O errors and slow calls of a fresh seed. A run's parts are its start and
@@ -28,11 +32,11 @@ final class UniformFaultGenerator {
     this.settings = settings;
     this.random = random;
     this.steps = steps;
-    fullSize = settings.getValue(Setting.FULL_SIZE);
+    fullSize = settings.getValue(ClusterSettings.FULL_SIZE);
     int partCount = templateCount + 1;
-    crashCounts = distributeFaults(Setting.CRASHES, partCount);
-    errorCounts = distributeFaults(Setting.IO_ERRORS, partCount);
-    slowCallCounts = distributeFaults(Setting.SLOW_CALLS, partCount);
+    crashCounts = distributeFaults(FaultSettings.CRASHES, partCount);
+    errorCounts = distributeFaults(FaultSettings.IO_ERRORS, partCount);
+    slowCallCounts = distributeFaults(FaultSettings.SLOW_CALLS, partCount);
     callCount = estimateCallCount(templateCount) / (fullSize ? 1 : partCount);
   }
 
@@ -51,10 +55,12 @@ final class UniformFaultGenerator {
   /** Returns an estimate of the run's mutating storage calls. */
   private long estimateCallCount(int templateCount) {
     long callsPerNode =
-        2 * settings.getLong(Setting.WRITES) / (long) Math.sqrt(settings.getInt(Setting.CLIENTS))
+        2
+                * settings.getLong(TrafficSettings.WRITES)
+                / (long) Math.sqrt(settings.getInt(TrafficSettings.CLIENTS))
             + (fullSize ? 25L : 50L) * templateCount
             + 10;
-    return callsPerNode * settings.getLong(Setting.VOTERS);
+    return callsPerNode * settings.getLong(ClusterSettings.VOTERS);
   }
 
   /**
@@ -67,10 +73,12 @@ final class UniformFaultGenerator {
               ? ALL
               : random.drawNodes(voters, Math.max(1, (voters.countNamed() - 3) / 2));
       Nodes peers =
-          random.drawPercent(settings.getLong(Setting.GROUP_CRASH_PERCENT)) ? group : Nodes.NONE;
+          random.drawPercent(settings.getLong(FaultSettings.GROUP_CRASH_PERCENT))
+              ? group
+              : Nodes.NONE;
       steps.addArmedFault(
           ALL, steps.drawCrash(steps.drawDuration(), peers), callCount, PhaseFilter.ANY);
-      if (random.drawPercent(settings.getLong(Setting.RECOVERY_CRASH_PERCENT))) {
+      if (random.drawPercent(settings.getLong(FaultSettings.RECOVERY_CRASH_PERCENT))) {
         steps.addArmedFault(
             ALL, steps.drawCrash(steps.drawDuration(), Nodes.NONE), 8, PhaseFilter.RECOVERY);
       }
@@ -82,7 +90,7 @@ final class UniformFaultGenerator {
     for (int index = 0; index < slowCallCounts[partIndex]; index++) {
       steps.addArmedFault(
           ALL,
-          FaultEffect.drawSlowCall(random, settings.getValue(Setting.ELECTION_TIMEOUT)),
+          FaultEffect.drawSlowCall(random, settings.getValue(EnvironmentSettings.ELECTION_TIMEOUT)),
           callCount,
           PhaseFilter.ANY);
     }

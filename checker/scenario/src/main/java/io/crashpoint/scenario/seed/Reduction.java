@@ -1,13 +1,13 @@
 package io.crashpoint.scenario.seed;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.SwitchFilter;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;

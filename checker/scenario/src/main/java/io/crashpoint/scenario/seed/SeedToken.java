@@ -4,15 +4,15 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.setting.Durations;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.Durations;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Digests;
 import java.io.ByteArrayOutputStream;
 import java.nio.BufferUnderflowException;
@@ -93,7 +93,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     Reduction reduction = schedule.reduction();
     if (reduction != null) {
       writeIndexes(
-          output, reduction.simplifiedSettings().stream().map(Setting.listSettings()::indexOf));
+          output, reduction.simplifiedSettings().stream().map(Settings.listSettings()::indexOf));
       writeIndexes(output, reduction.simplifiedLibrary().stream());
       writeFields(output, reduction.keptSteps().size());
       reduction
@@ -173,7 +173,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     Reduction reduction =
         input.hasRemaining()
             ? new Reduction(
-                Set.copyOf(readList(input, () -> Setting.listSettings().get(readInt(input)))),
+                Set.copyOf(readList(input, () -> Settings.listSettings().get(readInt(input)))),
                 Set.copyOf(readList(input, () -> readInt(input))),
                 readList(input, () -> readKeptStep(input)),
                 input.hasRemaining() ? Set.copyOf(readList(input, () -> readInt(input))) : Set.of())

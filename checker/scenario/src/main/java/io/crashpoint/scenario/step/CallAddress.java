@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.Digests;
 
 /**

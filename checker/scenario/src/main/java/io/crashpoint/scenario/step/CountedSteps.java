@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.step;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Setting;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
@@ -25,7 +27,7 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
       } else if (step instanceof Step.Counted counted) {
         total += counted.count();
       }
-      Setting<Long> chunkBytes = Setting.SNAPSHOT_CHUNK_BYTES;
+      Setting<Long> chunkBytes = ClusterSettings.SNAPSHOT_CHUNK_BYTES;
       return new Totals(
           total,
           step instanceof Step.StartCycle || step instanceof Step.RepeatCycle ? total : cycleStart,

@@ -3,6 +3,10 @@ package io.crashpoint.scenario.step;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.setting.Durations;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.ValueType;
 import java.time.Duration;
 
 /**

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.step;
 
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;

@@ -1,6 +1,9 @@
 package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.ValueType;
 import java.time.Duration;
 
 /** A parameter of a step or of an addressed fault, as a configuration file spells it. */

@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.step;
 
+import io.crashpoint.scenario.setting.Durations;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.nio.ByteBuffer;

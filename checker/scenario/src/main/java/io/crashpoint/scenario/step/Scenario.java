@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.step;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Settings;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -97,7 +99,7 @@ public record Scenario(
   /** Returns the smallest snapshot chunk size that the settings or a step give any node. */
   public long getSmallestChunkBytes() {
     return Math.min(
-        settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES), getTotals().smallestChunkBytes());
+        settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES), getTotals().smallestChunkBytes());
   }
 
   private CountedSteps.Totals getTotals() {

@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.step;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Setting;
 import java.util.List;
 import java.util.Optional;
 
@@ -7,7 +9,7 @@ import java.util.Optional;
 public final class SettingChange {
   /** The scenario's settings that a target may declare as changeable, beside its own. */
   public static final List<Setting<Long>> SHARED_SETTINGS =
-      List.of(Setting.SNAPSHOT_CHUNK_BYTES, Setting.SNAPSHOT_INTERVAL);
+      List.of(ClusterSettings.SNAPSHOT_CHUNK_BYTES, ClusterSettings.SNAPSHOT_INTERVAL);
 
   private SettingChange() {}
 

@@ -1,6 +1,4 @@
-/**
- * What a run does: settings, steps and faults, and the table of their names, types and defaults.
- */
+/** What a run does: steps and faults, and the table of their names, types and defaults. */
 @NullMarked
 package io.crashpoint.scenario.step;
 

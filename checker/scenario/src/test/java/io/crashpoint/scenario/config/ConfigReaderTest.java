@@ -3,9 +3,9 @@ package io.crashpoint.scenario.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Script;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,10 +8,11 @@ import com.networknt.schema.InputFormat;
 import com.networknt.schema.JsonSchema;
 import com.networknt.schema.JsonSchemaFactory;
 import com.networknt.schema.SpecVersion;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Parameter;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +51,7 @@ class ConfigReferenceTest {
             text,
             "settings",
             "Key | Values | Scripted | Generated | Full-size | Meaning",
-            Setting.listSettings().stream()
+            Settings.listSettings().stream()
                 .map(
                     setting ->
                         List.of(

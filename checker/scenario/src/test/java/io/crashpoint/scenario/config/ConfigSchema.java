@@ -3,11 +3,13 @@ package io.crashpoint.scenario.config;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Quantity;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.Quantity;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
 import java.io.IOException;
 import java.util.stream.Collectors;
 
@@ -74,9 +76,9 @@ final class ConfigSchema {
           option.getKey(),
           describeType(option.getType()).put("description", option.getDescription()));
     }
-    for (Setting<?> setting : Setting.listSettings()) {
+    for (Setting<?> setting : Settings.listSettings()) {
       ObjectNode choices = describeType(setting.getType());
-      if (setting != Setting.FULL_SIZE) {
+      if (setting != ClusterSettings.FULL_SIZE) {
         choices =
             combineTypes(
                 choices,

@@ -3,7 +3,9 @@ package io.crashpoint.scenario.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,8 +14,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class IneffectiveKeysTest {
   static Stream<String> listGeneratorKeys() {
-    return Setting.listSettings().stream()
-        .filter(setting -> setting.isGeneratorInput() && !setting.equals(Setting.FULL_SIZE))
+    return Settings.listSettings().stream()
+        .filter(setting -> setting.isGeneratorInput() && !setting.equals(ClusterSettings.FULL_SIZE))
         .map(Setting::getKey);
   }
 

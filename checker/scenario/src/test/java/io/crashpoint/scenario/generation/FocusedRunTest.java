@@ -6,9 +6,11 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.Trigger;
 import io.crashpoint.target.Capability;
@@ -51,8 +53,9 @@ class FocusedRunTest {
 
   @Test
   void theDistributionHasARowForEachGeneratorInput() {
-    assertThat(Setting.listSettings())
-        .filteredOn(setting -> setting.isGeneratorInput() && !setting.equals(Setting.FULL_SIZE))
+    assertThat(Settings.listSettings())
+        .filteredOn(
+            setting -> setting.isGeneratorInput() && !setting.equals(ClusterSettings.FULL_SIZE))
         .noneMatch(
             setting ->
                 Distribution.listChoices(setting, Distribution.RunKind.RACES).isEmpty()
@@ -107,8 +110,8 @@ class FocusedRunTest {
   @Test
   void givenSettingsAreKept() {
     assertThat(listScenarios("cluster: {voters: 7}\nfaults: {installs: 2}", TARGET))
-        .allMatch(scenario -> scenario.settings().getLong(Setting.VOTERS) == 7)
-        .allMatch(scenario -> scenario.settings().getLong(Setting.INSTALLS) == 2);
+        .allMatch(scenario -> scenario.settings().getLong(ClusterSettings.VOTERS) == 7)
+        .allMatch(scenario -> scenario.settings().getLong(FaultSettings.INSTALLS) == 2);
   }
 
   @ParameterizedTest

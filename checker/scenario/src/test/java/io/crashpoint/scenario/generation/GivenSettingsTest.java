@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.SizeLimits;
@@ -42,9 +43,9 @@ class GivenSettingsTest {
         .extracting(Scenario::settings)
         .allMatch(
             settings ->
-                settings.getLong(Setting.SNAPSHOT_CHUNK_BYTES) <= 1_000
-                    && settings.getLong(Setting.VALUE_BYTES) <= 1_000
-                    && settings.getLong(Setting.SNAPSHOT_BYTES) < 1 << 25);
+                settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES) <= 1_000
+                    && settings.getLong(TrafficSettings.VALUE_BYTES) <= 1_000
+                    && settings.getLong(ClusterSettings.SNAPSHOT_BYTES) < 1 << 25);
   }
 
   @ParameterizedTest

@@ -9,12 +9,13 @@ import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Action;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
@@ -62,10 +63,10 @@ class ScenarioFactoryTest {
   @Test
   void swarmRunsSwitchFaultsOffAndTakeExtremeValues() {
     assertThat(listScenarios("seed: 1", TARGET))
-        .allMatch(scenario -> scenario.settings().getLong(Setting.CRASHES) > 0);
+        .allMatch(scenario -> scenario.settings().getLong(FaultSettings.CRASHES) > 0);
     assertThat(listSwarmSettings("seed: 1", TARGET))
-        .anyMatch(settings -> settings.getLong(Setting.CRASHES) == 0)
-        .anyMatch(settings -> settings.getLong(Setting.INSTALLS) == 5);
+        .anyMatch(settings -> settings.getLong(FaultSettings.CRASHES) == 0)
+        .anyMatch(settings -> settings.getLong(FaultSettings.INSTALLS) == 5);
   }
 
   @Test
@@ -75,10 +76,10 @@ class ScenarioFactoryTest {
             settings ->
                 assertThat(
                         Stream.of(
-                                Setting.CRASHES,
-                                Setting.INSTALLS,
-                                Setting.IO_ERRORS,
-                                Setting.LOST_DISK_PERCENT)
+                                FaultSettings.CRASHES,
+                                FaultSettings.INSTALLS,
+                                FaultSettings.IO_ERRORS,
+                                FaultSettings.LOST_DISK_PERCENT)
                             .map(settings::getLong))
                     .containsExactly(3L, 0L, 0L, 0L));
   }
@@ -164,15 +165,15 @@ class ScenarioFactoryTest {
             TARGET);
     Reduction reduction =
         new Reduction(
-            Set.of(Setting.CLIENTS),
+            Set.of(TrafficSettings.CLIENTS),
             Set.of(0),
             List.of(new Reduction.KeptStep(1, 2), new Reduction.KeptStep(2, 3)));
     Scenario reduced = factory.createScenario(Schedule.createFresh(0, 1).withReduction(reduction));
     assertThat(reduced.steps())
         .map(Step::format)
         .containsExactly("write: 10", "crash: {nodes: B, kind: process-kill}", "settle");
-    assertThat(reduced.settings().getLong(Setting.CLIENTS)).isEqualTo(1);
-    assertThat(reduced.settings().getLong(Setting.KEYS)).isEqualTo(99);
+    assertThat(reduced.settings().getLong(TrafficSettings.CLIENTS)).isEqualTo(1);
+    assertThat(reduced.settings().getLong(TrafficSettings.KEYS)).isEqualTo(99);
     assertThat(reduced.library()).containsEntry("depth", "4").containsEntry("segment_bytes", "128");
   }
 

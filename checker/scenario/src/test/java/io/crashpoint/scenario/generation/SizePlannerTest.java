@@ -6,9 +6,10 @@ import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.distribution.SizeDistribution;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.SizeLimits;
@@ -54,7 +55,8 @@ class SizePlannerTest {
   void snapshotsAndCountsStayWithinTheLimits() {
     List<Scenario> scenarios = listScenarios(LARGE, TARGET);
 
-    assertThat(scenarios.stream().map(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES)))
+    assertThat(
+            scenarios.stream().map(run -> run.settings().getLong(ClusterSettings.SNAPSHOT_BYTES)))
         .allMatch(bytes -> bytes <= 5_000_000)
         .anyMatch(bytes -> bytes > 1_000_000);
     assertThat(scenarios.stream().map(run -> run.settings().getSnapshotChunkCount()))
@@ -76,9 +78,9 @@ class SizePlannerTest {
         };
 
     assertThat(listScenarios(LARGE, unlimited))
-        .filteredOn(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 31)
+        .filteredOn(run -> run.settings().getLong(ClusterSettings.SNAPSHOT_BYTES) > 1L << 31)
         .hasSizeBetween(10, 60)
-        .anyMatch(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) > 1L << 32)
+        .anyMatch(run -> run.settings().getLong(ClusterSettings.SNAPSHOT_BYTES) > 1L << 32)
         .allMatch(run -> run.steps().stream().filter(Step.Snapshot.class::isInstance).count() == 1);
   }
 
@@ -103,8 +105,9 @@ class SizePlannerTest {
               .max()
               .orElseThrow();
       maxBurstCount = Math.max(maxBurstCount, burstCount);
-      assertThat(burstCount * run.settings().getLong(Setting.VALUE_BYTES)).isLessThan(32L << 20);
-      if (run.settings().getLong(Setting.SNAPSHOT_BYTES) > 8 << 20
+      assertThat(burstCount * run.settings().getLong(TrafficSettings.VALUE_BYTES))
+          .isLessThan(32L << 20);
+      if (run.settings().getLong(ClusterSettings.SNAPSHOT_BYTES) > 8 << 20
           || run.settings().getSnapshotChunkCount() > 2_000) {
         assertThat(run.steps()).filteredOn(Step.Snapshot.class::isInstance).hasSize(1);
       }
@@ -124,7 +127,7 @@ class SizePlannerTest {
 
     assertThat(listSteps(text, TARGET, Step.WriteSized.class)).isEmpty();
     assertThat(listScenarios(text, TARGET))
-        .allMatch(run -> run.settings().getLong(Setting.SNAPSHOT_BYTES) == 3_000);
+        .allMatch(run -> run.settings().getLong(ClusterSettings.SNAPSHOT_BYTES) == 3_000);
   }
 
   @Test

@@ -7,13 +7,13 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.Setting;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -36,7 +36,7 @@ class SeedTokenTest {
           .withFault(FAULT, new Branch(9, 1, 1234))
           .withReduction(
               new Reduction(
-                  Set.of(Setting.FULL_SIZE, Setting.SPARES),
+                  Set.of(ClusterSettings.FULL_SIZE, ClusterSettings.SPARES),
                   Set.of(0),
                   List.of(new Reduction.KeptStep(0, 0), new Reduction.KeptStep(40, 7))));
   private static final SeedToken TOKEN = new SeedToken(0xabcdef, 0x1234, SCHEDULE);

@@ -2,6 +2,8 @@ package io.crashpoint.scenario.step;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,7 +16,7 @@ final class CountedStepsTest {
             List.of(
                 new Step.Write(5, true),
                 new Step.WriteSized(100, 2, false),
-                new Step.Reconfigure(nodes, Setting.SNAPSHOT_CHUNK_BYTES.getKey(), "1KiB"),
+                new Step.Reconfigure(nodes, ClusterSettings.SNAPSHOT_CHUNK_BYTES.getKey(), "1KiB"),
                 new Step.Burst(30, nodes)));
 
     assertThat(steps.getTotals()).isEqualTo(new CountedSteps.Totals(37, 0, 200, 1024));

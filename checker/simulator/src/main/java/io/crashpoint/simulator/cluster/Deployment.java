@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.SettingChange;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.run.NodeSetup;
@@ -15,13 +15,14 @@ public final class Deployment {
   Deployment(RunContext runContext) {
     this.runContext = runContext;
     Scenario scenario = runContext.scenario();
-    int number = scenario.settings().getInt(Setting.UPGRADE_FROM);
+    int number = scenario.settings().getInt(ClusterSettings.UPGRADE_FROM);
     setup =
         number == 0
             ? new NodeSetup(runContext.target(), scenario)
             : new NodeSetup(
                 runContext.target().getEarlierBuilds().get(number - 1),
-                scenario.withSettings(scenario.settings().withValue(Setting.UPGRADE_FROM, 0L)));
+                scenario.withSettings(
+                    scenario.settings().withValue(ClusterSettings.UPGRADE_FROM, 0L)));
   }
 
   public void upgradeBuild() {

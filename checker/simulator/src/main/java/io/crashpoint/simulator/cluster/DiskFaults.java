@@ -2,7 +2,7 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.fault.Countdown;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -152,7 +152,7 @@ public final class DiskFaults {
   /** Returns whether the group may have had a single voter. A branch replaces the later steps. */
   private boolean hasGroupOfOneVoter() {
     return hadOneVoter
-        || context.getSetting(Setting.VOTERS) == 1
+        || context.getSetting(ClusterSettings.VOTERS) == 1
         || context.startedSteps().getSteps().stream()
             .anyMatch(
                 step ->

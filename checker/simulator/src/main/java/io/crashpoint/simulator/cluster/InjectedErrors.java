@@ -3,7 +3,7 @@ package io.crashpoint.simulator.cluster;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.SimulatedDisk;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
@@ -113,7 +113,7 @@ final class InjectedErrors {
     long graceEndMicros =
         Math.max(errorMicros, blockedUntilMicros)
             + context.getElectionTimeouts(GRACE_PERIOD)
-            + context.getMicros(Setting.DISK_STALL);
+            + context.getMicros(EnvironmentSettings.DISK_STALL);
     return hasError()
         && (isErrorNamed(cause.messages(), disk)
             || Math.min(syncMicros, applyMicros) <= graceEndMicros);

@@ -1,7 +1,8 @@
 package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.node.Incarnation;
@@ -25,8 +26,8 @@ final class NodeTransport {
     this.network = network;
     this.recorder = recorder;
     this.node = node;
-    upgrading = context.getSetting(Setting.UPGRADE_FROM) != 0;
-    encoded = context.scenario().settings().getValue(Setting.ENCODED_MESSAGES);
+    upgrading = context.getSetting(ClusterSettings.UPGRADE_FROM) != 0;
+    encoded = context.scenario().settings().getValue(EnvironmentSettings.ENCODED_MESSAGES);
   }
 
   void sendMessage(int receiver, Object payload, Message message, long departureMicros) {

@@ -4,7 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.SimulatedDisk;
-import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.simulator.run.EventQueue;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package io.crashpoint.simulator.fault;
 
 import io.crashpoint.disk.IoFault;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.BitSet;

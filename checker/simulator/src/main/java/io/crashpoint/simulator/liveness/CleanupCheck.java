@@ -2,7 +2,7 @@ package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;

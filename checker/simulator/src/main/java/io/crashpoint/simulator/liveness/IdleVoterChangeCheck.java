@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.recording.Recorder;
@@ -73,7 +73,7 @@ public final class IdleVoterChangeCheck {
   private boolean isIdle() {
     return context.queue().getNowMicros() - lastActivityMicros
         > context.getElectionTimeouts(IDLE_ELECTION_TIMEOUTS)
-            + context.getMicros(Setting.DISK_STALL)
+            + context.getMicros(EnvironmentSettings.DISK_STALL)
             + liveness.bounds.getBlockedMicros();
   }
 

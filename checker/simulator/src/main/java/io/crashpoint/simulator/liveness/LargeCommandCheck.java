@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -95,7 +95,7 @@ final class LargeCommandCheck {
   }
 
   private boolean canLimitsDiffer() {
-    return context.getSetting(Setting.UPGRADE_FROM) != 0
+    return context.getSetting(ClusterSettings.UPGRADE_FROM) != 0
         || context.scenario().steps().stream().anyMatch(Step.Reconfigure.class::isInstance);
   }
 

@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;
@@ -168,7 +168,7 @@ public final class LivenessCheck {
         blocked = isAnyNodeBlocked();
         queue.repeatUntil(
             poll,
-            context.getMicros(Setting.HEARTBEAT_INTERVAL),
+            context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
             condition,
             deadlineMicros - queue.getNowMicros());
       } while (resumeAfterExhaustion(blocked));
@@ -416,7 +416,9 @@ public final class LivenessCheck {
               "%s, but one message takes a heartbeat interval or more at a network.bandwidth of %s; raise the bandwidth, or lower snapshot.chunk_bytes and traffic.value_bytes"
                   .formatted(
                       problem,
-                      Setting.BANDWIDTH.getType().format(context.getSetting(Setting.BANDWIDTH))));
+                      EnvironmentSettings.BANDWIDTH
+                          .getType()
+                          .format(context.getSetting(EnvironmentSettings.BANDWIDTH))));
       return;
     }
     ClusterNode node = Objects.requireNonNullElse(stalledNode, cluster.getNode(0));

@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.Incarnation;
@@ -106,7 +106,7 @@ public final class LoadCheck {
         restartBounds();
       }
       sendRequests(voters, request, writer);
-      queue.advanceTime(context.getMicros(Setting.HEARTBEAT_INTERVAL));
+      queue.advanceTime(context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL));
       updateProgress();
       if (queue.isWorkLimitExceeded()) {
         if (!liveness.resumeAfterExhaustion(blocked || lastFaultMicros > budgetStartMicros)

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;

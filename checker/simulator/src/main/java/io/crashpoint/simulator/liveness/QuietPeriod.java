@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -39,11 +39,11 @@ final class QuietPeriod {
    * Returns whether a heartbeat of the slowest clock is answered before a timeout of the fastest.
    */
   boolean areHeartbeatsTimely() {
-    long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
-    return context.getMicros(Setting.HEARTBEAT_INTERVAL) * 100 / (100 - skewPercent)
+    long skewPercent = context.getSetting(EnvironmentSettings.CLOCK_SKEW_PERCENT);
+    return context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL) * 100 / (100 - skewPercent)
             + 4
-                * (context.getMicros(Setting.NETWORK_DELAY)
-                    + context.getMicros(Setting.DISK_LATENCY))
+                * (context.getMicros(EnvironmentSettings.NETWORK_DELAY)
+                    + context.getMicros(EnvironmentSettings.DISK_LATENCY))
         < context.getElectionTimeouts(100) / (100 + skewPercent);
   }
 }

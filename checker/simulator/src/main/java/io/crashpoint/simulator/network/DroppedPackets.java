@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.network;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Message;
 import java.util.ArrayList;
@@ -21,7 +21,8 @@ final class DroppedPackets {
   DroppedPackets(Scenario scenario) {
     retained = scenario.steps().stream().anyMatch(Step.DeliverLate.class::isInstance);
     chunksRetained =
-        scenario.settings().getLong(Setting.SNAPSHOT_BYTES) <= PacketHistory.SMALL_SNAPSHOT_BYTES;
+        scenario.settings().getLong(ClusterSettings.SNAPSHOT_BYTES)
+            <= PacketHistory.SMALL_SNAPSHOT_BYTES;
   }
 
   /** Of each kind, retains the oldest packets, which continue what the node has, and the newest. */

@@ -1,7 +1,9 @@
 package io.crashpoint.simulator.network;
 
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Message;
 import java.util.BitSet;
@@ -28,13 +30,13 @@ final class LinkCapacity {
 
   LinkCapacity(RunContext context, int linkCount) {
     this.context = context;
-    bytesPerSecond = context.getSetting(Setting.BANDWIDTH);
-    appendBytes = context.getSetting(Setting.VALUE_BYTES) / 2;
+    bytesPerSecond = context.getSetting(EnvironmentSettings.BANDWIDTH);
+    appendBytes = context.getSetting(TrafficSettings.VALUE_BYTES) / 2;
     busyUntilMicros = new long[linkCount];
     maxTransmissionMicros =
         Math.max(
-            context.getMicros(Setting.ELECTION_TIMEOUT) / 2,
-            context.getMicros(Setting.HEARTBEAT_INTERVAL));
+            context.getMicros(EnvironmentSettings.ELECTION_TIMEOUT) / 2,
+            context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL));
   }
 
   /** Queues {@code packet} on {@code link}; returns the time at which its last byte leaves. */
@@ -56,7 +58,7 @@ final class LinkCapacity {
     // Heartbeats that each take a heartbeat interval leave no capacity for other messages.
     if (transmissionMicros > maxTransmissionMicros
         || (packet.message().kind() != Message.Kind.SNAPSHOT_CHUNK
-            && transmissionMicros >= context.getMicros(Setting.HEARTBEAT_INTERVAL))) {
+            && transmissionMicros >= context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL))) {
       backloggedLinks.set(link);
     }
     if (backloggedLinks.get(link)) {
@@ -76,6 +78,6 @@ final class LinkCapacity {
   private long estimateChunkBytes() {
     return Math.min(
         context.startedSteps().getSmallestChunkBytes(),
-        Math.max(context.getSetting(Setting.SNAPSHOT_BYTES), context.getValueBytes()));
+        Math.max(context.getSetting(ClusterSettings.SNAPSHOT_BYTES), context.getValueBytes()));
   }
 }

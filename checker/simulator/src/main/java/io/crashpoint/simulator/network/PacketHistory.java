@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.network;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Message;
 import java.util.ArrayDeque;
@@ -35,7 +35,7 @@ final class PacketHistory {
     messageCapacity = Math.max(RECENT_PACKET_COUNT, scriptedCount);
     transferRetained = scriptedCount >= 0;
     recentChunkCapacity =
-        scenario.settings().getValue(Setting.SNAPSHOT_BYTES) <= SMALL_SNAPSHOT_BYTES
+        scenario.settings().getValue(ClusterSettings.SNAPSHOT_BYTES) <= SMALL_SNAPSHOT_BYTES
             ? RECENT_PACKET_COUNT
             : 1;
   }

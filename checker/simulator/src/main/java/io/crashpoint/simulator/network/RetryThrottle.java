@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.network;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.run.RunContext;
 
 /**
@@ -32,6 +32,6 @@ public final class RetryThrottle {
         quietMessageCount - freeCount - FREE_MESSAGES_PER_CHUNK * context.countSnapshotChunks();
     return Math.min(
         Math.max(0, excessCount) * MICROS_PER_MESSAGE,
-        context.getMicros(Setting.ELECTION_TIMEOUT) / MAX_DELAYS_PER_ELECTION_TIMEOUT);
+        context.getMicros(EnvironmentSettings.ELECTION_TIMEOUT) / MAX_DELAYS_PER_ELECTION_TIMEOUT);
   }
 }

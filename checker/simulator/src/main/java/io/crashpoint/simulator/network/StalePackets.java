@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.network;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Message;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ final class StalePackets {
     packetCounts = new int[nodeCount * nodeCount * KIND_COUNT];
     packets = new Packet[2 * packetCounts.length];
     chunksRetained =
-        context.getSetting(Setting.SNAPSHOT_BYTES) <= PacketHistory.SMALL_SNAPSHOT_BYTES;
+        context.getSetting(ClusterSettings.SNAPSHOT_BYTES) <= PacketHistory.SMALL_SNAPSHOT_BYTES;
   }
 
   void addPacket(Packet packet) {

@@ -1,7 +1,8 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.simulator.run.RunContext;
 
 /**
@@ -38,10 +39,10 @@ final class LoopBudget {
     // One task may pass twice over a snapshot and the whole log, byte by byte.
     extraIterations =
         2
-            * (context.getSetting(Setting.SNAPSHOT_BYTES)
+            * (context.getSetting(ClusterSettings.SNAPSHOT_BYTES)
                 + 2 * context.scenario().countSizedBytes()
                 + context.scenario().countOperations()
-                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(Setting.VALUE_BYTES)));
+                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(TrafficSettings.VALUE_BYTES)));
   }
 
   /** Must follow the start of the task in the sandbox. */

@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.ValueType;
 import io.crashpoint.simulator.run.RunContext;
 
 /** A node's clock: virtual time with an offset and a rate that are the same in each incarnation. */
@@ -12,10 +12,12 @@ record NodeClock(long offsetMillis, long ratePercent) {
 
   static NodeClock drawClock(RunContext context, int nodeId) {
     RandomStream random = context.createRandom("clock", nodeId);
-    long skewPercent = context.getSetting(Setting.CLOCK_SKEW_PERCENT);
-    long maxOffsetMillis = context.getMicros(Setting.CLOCK_OFFSET) / ValueType.MILLISECOND;
+    long skewPercent = context.getSetting(EnvironmentSettings.CLOCK_SKEW_PERCENT);
+    long maxOffsetMillis =
+        context.getMicros(EnvironmentSettings.CLOCK_OFFSET) / ValueType.MILLISECOND;
     return new NodeClock(
-        context.getSetting(Setting.CLOCK_ORIGIN) + random.drawBetween(0, maxOffsetMillis),
+        context.getSetting(EnvironmentSettings.CLOCK_ORIGIN)
+            + random.drawBetween(0, maxOffsetMillis),
         100 + random.drawBetween(-skewPercent, skewPercent));
   }
 

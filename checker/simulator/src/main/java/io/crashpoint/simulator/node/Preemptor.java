@@ -3,10 +3,10 @@ package io.crashpoint.simulator.node;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.threads.ScheduledThread;
-import io.crashpoint.scenario.step.Preemption;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Preemption;
+import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
@@ -104,9 +104,9 @@ public final class Preemptor implements PreemptionPolicy {
     this.node = node;
     this.isSettling = isSettling;
     this.listener = listener;
-    policy = context.scenario().settings().getValue(Setting.PREEMPTION);
-    filter = context.scenario().settings().getValue(Setting.KEPT_SWITCHES);
-    maxDelayMicros = context.getMicros(Setting.ELECTION_TIMEOUT) / 4;
+    policy = context.scenario().settings().getValue(EnvironmentSettings.PREEMPTION);
+    filter = context.scenario().settings().getValue(EnvironmentSettings.KEPT_SWITCHES);
+    maxDelayMicros = context.getMicros(EnvironmentSettings.ELECTION_TIMEOUT) / 4;
     RandomStream random = context.createRandom("preemption", 0);
     seed = random.nextLong(Long.MAX_VALUE);
     Arrays.setAll(priorities, index -> drawNumber(-1 - node, index));
@@ -124,7 +124,7 @@ public final class Preemptor implements PreemptionPolicy {
   /** Returns null if the run preempts nothing. No switch is made once {@code isSettling} holds. */
   public static @Nullable Preemptor create(
       RunContext context, int node, BooleanSupplier isSettling, Consumer<ThreadSwitch> listener) {
-    return context.scenario().settings().getValue(Setting.PREEMPTION) == Preemption.NONE
+    return context.scenario().settings().getValue(EnvironmentSettings.PREEMPTION) == Preemption.NONE
         ? null
         : new Preemptor(context, node, isSettling, listener);
   }

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.node;
 
-import io.crashpoint.scenario.step.SwitchFilter;
+import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.trace.NodeSet;
 
 /**

@@ -3,11 +3,11 @@ package io.crashpoint.simulator.recording;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.Fault;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.trace.ClaimLevel;
@@ -245,7 +245,7 @@ public final class RunStatistics {
         && crashCount > 0
         && hasFullSizeSaves()
         && hasFullSizeInstall()
-        && settings.getLong(Setting.SNAPSHOT_BYTES) >= Settings.FULL_SIZE_SNAPSHOT_BYTES;
+        && settings.getLong(ClusterSettings.SNAPSHOT_BYTES) >= Settings.FULL_SIZE_SNAPSHOT_BYTES;
   }
 
   /** Stores {@code threadSwitch}, unless the run has too many to show or to shrink. */

@@ -4,9 +4,12 @@ import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.generation.CommonTarget;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import java.time.Duration;
@@ -40,7 +43,7 @@ public record RunContext(
 
   /** Returns {@code target} with the claims that hold for every build of {@code scenario}. */
   public static LoadedTarget restrictClaims(LoadedTarget target, Scenario scenario) {
-    int number = scenario.settings().getInt(Setting.UPGRADE_FROM);
+    int number = scenario.settings().getInt(ClusterSettings.UPGRADE_FROM);
     return number == 0
         ? target
         : target.withTarget(
@@ -93,12 +96,12 @@ public record RunContext(
 
   /** Returns the most messages that carry a snapshot's padded size from any node. */
   public long countSnapshotChunks() {
-    return getSetting(Setting.SNAPSHOT_BYTES) / startedSteps.getSmallestChunkBytes() + 1;
+    return getSetting(ClusterSettings.SNAPSHOT_BYTES) / startedSteps.getSmallestChunkBytes() + 1;
   }
 
   /** Returns {@code count} election timeouts in microseconds. */
   public long getElectionTimeouts(long count) {
-    return count * getMicros(Setting.ELECTION_TIMEOUT);
+    return count * getMicros(EnvironmentSettings.ELECTION_TIMEOUT);
   }
 
   /**
@@ -106,15 +109,15 @@ public record RunContext(
    * without faults.
    */
   public long getSnapshotTimeMicros() {
-    long blockCount = countSnapshotChunks() + getSetting(Setting.SNAPSHOT_BYTES) / 65_536;
+    long blockCount = countSnapshotChunks() + getSetting(ClusterSettings.SNAPSHOT_BYTES) / 65_536;
     return getRoundTripsMicros(blockCount)
-        + getTransmissionMicros(getSetting(Setting.SNAPSHOT_BYTES));
+        + getTransmissionMicros(getSetting(ClusterSettings.SNAPSHOT_BYTES));
   }
 
   /** Returns the virtual time within which a cluster without faults must recover and catch up. */
   public long getLivenessBoundMicros() {
     return getElectionTimeouts(shortTimeouts ? 30 : 300)
-        + getMicros(Setting.DISK_STALL)
+        + getMicros(EnvironmentSettings.DISK_STALL)
         + scenario.settings().getNodeCount() * (getSnapshotTimeMicros() + getValueTransferMicros());
   }
 
@@ -128,7 +131,10 @@ public record RunContext(
 
   /** Bounds the time in which {@code itemCount} items are sent and synced one after another. */
   private long getRoundTripsMicros(long itemCount) {
-    return 10 * itemCount * (getMicros(Setting.NETWORK_DELAY) + getMicros(Setting.DISK_LATENCY));
+    return 10
+        * itemCount
+        * (getMicros(EnvironmentSettings.NETWORK_DELAY)
+            + getMicros(EnvironmentSettings.DISK_LATENCY));
   }
 
   /** Bounds the transfer of the keys and values, which can far exceed {@code snapshot.bytes}. */
@@ -136,20 +142,21 @@ public record RunContext(
     long chunkCount = getValueBytes() / startedSteps.getSmallestChunkBytes();
     return getRoundTripsMicros(chunkCount)
         + getTransmissionMicros(
-            getValueBytes() + startedSteps.countOperations() * getSetting(Setting.VALUE_BYTES));
+            getValueBytes()
+                + startedSteps.countOperations() * getSetting(TrafficSettings.VALUE_BYTES));
   }
 
   /** Returns a bound on the bytes of the values in one state. */
   public long getValueBytes() {
-    long keyCount = Math.min(getSetting(Setting.KEYS), startedSteps.countOperations());
-    return keyCount * getSetting(Setting.VALUE_BYTES) + startedSteps.countSizedBytes();
+    long keyCount = Math.min(getSetting(TrafficSettings.KEYS), startedSteps.countOperations());
+    return keyCount * getSetting(TrafficSettings.VALUE_BYTES) + startedSteps.countSizedBytes();
   }
 
   /**
    * Bounds the time in which a link transmits {@code byteCount} bytes, with headers and repeats.
    */
   private long getTransmissionMicros(long byteCount) {
-    long bytesPerSecond = getSetting(Setting.BANDWIDTH);
+    long bytesPerSecond = getSetting(EnvironmentSettings.BANDWIDTH);
     return bytesPerSecond == 0 ? 0 : (long) (4e6 * byteCount / bytesPerSecond);
   }
 }

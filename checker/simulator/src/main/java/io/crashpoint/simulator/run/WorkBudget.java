@@ -1,7 +1,9 @@
 package io.crashpoint.simulator.run;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.CallAddress;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
@@ -79,14 +81,14 @@ public final class WorkBudget {
 
   /** Adds the capacity that the sizes of the started steps need. */
   public void updateCapacity() {
-    stateBytes = context.getSetting(Setting.SNAPSHOT_BYTES) + context.getValueBytes();
+    stateBytes = context.getSetting(ClusterSettings.SNAPSHOT_BYTES) + context.getValueBytes();
     chunkBytes = Math.min(stateBytes + 1, context.startedSteps().getSmallestChunkBytes());
     transferWork =
         PASSES_PER_TRANSFER * stateBytes / BYTES_PER_WORK
             + CHUNK_WORK * (stateBytes / chunkBytes + 1);
     operationWork =
         OPERATION_WORK_PER_NODE
-            + context.getSetting(Setting.VALUE_BYTES) * TRANSFERS_PER_NODE / BYTES_PER_WORK;
+            + context.getSetting(TrafficSettings.VALUE_BYTES) * TRANSFERS_PER_NODE / BYTES_PER_WORK;
     growCapacity();
   }
 
@@ -194,7 +196,7 @@ public final class WorkBudget {
   }
 
   private void creditElapsedTime() {
-    long intervalMicros = context.getMicros(Setting.HEARTBEAT_INTERVAL);
+    long intervalMicros = context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL);
     long intervalCount = (queue.getNowMicros() - creditedMicros) / intervalMicros;
     creditedMicros += intervalCount * intervalMicros;
     addCredit(intervalCount * HEARTBEAT_WORK_PER_NODE * nodeCount);

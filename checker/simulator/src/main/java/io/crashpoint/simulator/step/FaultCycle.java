@@ -3,8 +3,8 @@ package io.crashpoint.simulator.step;
 import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -82,7 +82,7 @@ final class FaultCycle {
     this.clients = clients;
     this.recorder = recorder;
     this.dispatcher = dispatcher;
-    long maxEntryBytes = ENTRY_OVERHEAD_BYTES + 2 * context.getSetting(Setting.VALUE_BYTES);
+    long maxEntryBytes = ENTRY_OVERHEAD_BYTES + 2 * context.getSetting(TrafficSettings.VALUE_BYTES);
     histories =
         cluster.getNodes().stream().map(node -> new ResourceHistory(maxEntryBytes)).toList();
   }

@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;

@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;

@@ -1,10 +1,11 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.scenario.step.Durations;
-import io.crashpoint.scenario.step.Nodes;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Durations;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -132,7 +133,7 @@ final class LifecycleSteps {
 
   /** Builds that cannot exchange messages are switched on all nodes at once, by a process kill. */
   private @Nullable String upgradeNodes(Nodes selector) {
-    if (context.getSetting(Setting.UPGRADE_FROM) == 0) {
+    if (context.getSetting(ClusterSettings.UPGRADE_FROM) == 0) {
       return "the run began on the build under test; set cluster.upgrade_from";
     }
     Target target = context.target().getTarget();
@@ -157,7 +158,7 @@ final class LifecycleSteps {
     context
         .queue()
         .scheduleAfter(
-            1 + context.getMicros(Setting.DISK_LATENCY) / 2,
+            1 + context.getMicros(EnvironmentSettings.DISK_LATENCY) / 2,
             () -> callInRecovery(node, roundCount - 1));
   }
 }

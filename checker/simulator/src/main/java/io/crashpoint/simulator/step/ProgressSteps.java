@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.liveness.LivenessCheck;
@@ -143,12 +143,13 @@ final class ProgressSteps {
   }
 
   private long getSaveBoundMicros() {
-    return context.getMicros(Setting.HEARTBEAT_INTERVAL) + context.getSnapshotTimeMicros();
+    return context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL)
+        + context.getSnapshotTimeMicros();
   }
 
   private List<SnapshotRequest> requestSnapshots(List<ClusterNode> nodes) {
     // Each node first applies what it knows to be committed, so that its snapshot covers that.
-    queue.advanceTime(3 * context.getMicros(Setting.DISK_LATENCY));
+    queue.advanceTime(3 * context.getMicros(EnvironmentSettings.DISK_LATENCY));
     List<SnapshotRequest> requests =
         nodes.stream()
             .map(

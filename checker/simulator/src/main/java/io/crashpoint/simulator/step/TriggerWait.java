@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.step;
 
-import io.crashpoint.scenario.step.Durations;
+import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;

@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.ChangeStage;
-import io.crashpoint.scenario.step.Nodes;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -80,7 +80,7 @@ final class VoterChangeSteps {
                     .queue()
                     .repeatUntil(
                         () -> requestLearnerChange(learners),
-                        context.getMicros(Setting.HEARTBEAT_INTERVAL),
+                        context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
                         () -> findLearnerChanges(learners) == 0,
                         context.getElectionTimeouts(8))
                 ? null
@@ -133,7 +133,7 @@ final class VoterChangeSteps {
               idleCheck.sampleActivity();
               requestChange(voters);
             },
-            context.getMicros(Setting.HEARTBEAT_INTERVAL),
+            context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
             () -> reached.getAsBoolean() || (appendOnly && cluster.getLeader() == null),
             appendOnly
                 ? context.getElectionTimeouts(1)

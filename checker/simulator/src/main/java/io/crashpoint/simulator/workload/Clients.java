@@ -1,7 +1,8 @@
 package io.crashpoint.simulator.workload;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.Incarnation;
@@ -62,7 +63,7 @@ public final class Clients {
     random = context.createRandom("clients", 0);
     sizes = new CommandSizes(context, random);
     degenerateCommands = new DegenerateCommands(context);
-    if (context.getSetting(Setting.BOUNDARY_PERCENT) > 0) {
+    if (context.getSetting(TrafficSettings.BOUNDARY_PERCENT) > 0) {
       recorder.addObserver(sizes::observeEvent);
     }
     readsSupported =
@@ -77,7 +78,7 @@ public final class Clients {
   public void addOperations(long count) {
     backlog += count;
     lastProgressMicros = context.queue().getNowMicros();
-    while (activeClientCount < Math.min(backlog, context.getSetting(Setting.CLIENTS))) {
+    while (activeClientCount < Math.min(backlog, context.getSetting(TrafficSettings.CLIENTS))) {
       activeClientCount++;
       context.queue().scheduleAfter(0, this::runClient);
     }
@@ -187,12 +188,13 @@ public final class Clients {
       return;
     }
     ClusterNode leader = cluster.getLeader();
-    boolean read = random.drawPercent(context.getSetting(Setting.READ_PERCENT));
+    boolean read = random.drawPercent(context.getSetting(TrafficSettings.READ_PERCENT));
     if (random.drawPercent(OTHER_NODE_PERCENT)) {
       callOnce(cluster.drawOtherNode(random), true);
     }
     if (leader == null) {
-      queue.scheduleAfter(context.getMicros(Setting.HEARTBEAT_INTERVAL), this::runClient);
+      queue.scheduleAfter(
+          context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL), this::runClient);
       return;
     }
     sentCount++;
@@ -219,8 +221,8 @@ public final class Clients {
           .queue()
           .scheduleAfter(
               success
-                  ? random.nextLong(context.getMicros(Setting.NETWORK_DELAY) + 1)
-                  : context.getMicros(Setting.HEARTBEAT_INTERVAL) / 2,
+                  ? random.nextLong(context.getMicros(EnvironmentSettings.NETWORK_DELAY) + 1)
+                  : context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL) / 2,
               Clients.this::runClient);
     }
   }
@@ -338,17 +340,17 @@ public final class Clients {
   }
 
   private byte[] createCommand(ClusterNode node, long callId) {
-    long keyCount = context.getSetting(Setting.KEYS);
+    long keyCount = context.getSetting(TrafficSettings.KEYS);
     String key =
         "key"
             + random.nextLong(
-                random.drawPercent(context.getSetting(Setting.HOT_KEY_PERCENT))
+                random.drawPercent(context.getSetting(TrafficSettings.HOT_KEY_PERCENT))
                     ? (keyCount + 99) / 100
                     : keyCount);
     Command.Operation operation = Command.Operation.PUT;
-    if (random.drawPercent(context.getSetting(Setting.DELETE_PERCENT))) {
+    if (random.drawPercent(context.getSetting(TrafficSettings.DELETE_PERCENT))) {
       operation = Command.Operation.DELETE;
-    } else if (random.drawPercent(context.getSetting(Setting.COMPARE_AND_SET_PERCENT))) {
+    } else if (random.drawPercent(context.getSetting(TrafficSettings.COMPARE_AND_SET_PERCENT))) {
       operation = Command.Operation.COMPARE_AND_SET;
     }
     byte[] value =

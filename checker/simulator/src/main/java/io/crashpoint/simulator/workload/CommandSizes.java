@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.workload;
 
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.util.stream.LongStream;
@@ -32,8 +32,8 @@ final class CommandSizes {
 
   CommandSizes(RunContext context, RandomStream random) {
     this.random = random;
-    maxValueBytes = context.getSetting(Setting.VALUE_BYTES);
-    boundaryPercent = context.getSetting(Setting.BOUNDARY_PERCENT);
+    maxValueBytes = context.getSetting(TrafficSettings.VALUE_BYTES);
+    boundaryPercent = context.getSetting(TrafficSettings.BOUNDARY_PERCENT);
     boundaries =
         boundaryPercent == 0
             ? new long[0]

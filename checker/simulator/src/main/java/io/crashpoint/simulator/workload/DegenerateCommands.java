@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.workload;
 
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import java.nio.charset.StandardCharsets;
@@ -21,8 +21,8 @@ final class DegenerateCommands {
 
   DegenerateCommands(RunContext context) {
     random = context.createRandom("degenerate", 0);
-    percent = context.getSetting(Setting.DEGENERATE_PERCENT);
-    maxBytes = context.getSetting(Setting.VALUE_BYTES);
+    percent = context.getSetting(TrafficSettings.DEGENERATE_PERCENT);
+    maxBytes = context.getSetting(TrafficSettings.VALUE_BYTES);
   }
 
   /** Returns null if the next command is an ordinary one. */

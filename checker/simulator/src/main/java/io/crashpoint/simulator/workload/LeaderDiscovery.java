@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.workload;
 
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.RunContext;
@@ -39,7 +39,9 @@ final class LeaderDiscovery {
   }
 
   private void scheduleTrial() {
-    context.queue().scheduleAfter(context.getMicros(Setting.HEARTBEAT_INTERVAL), this::runTrial);
+    context
+        .queue()
+        .scheduleAfter(context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL), this::runTrial);
   }
 
   /** Backs off, because continuous writes would keep the queue of a slow disk from draining. */

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.workload;
 
 import io.crashpoint.disk.GeneratedBytes;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.SnapshotPadding;
@@ -43,7 +43,7 @@ public final class PaddingIndex implements GeneratedBytes {
 
   /** Lets the disks of {@code context} pack the padding, if its snapshots are large. */
   public static void attachToRun(RunContext context, Recorder recorder) {
-    long snapshotBytes = context.getSetting(Setting.SNAPSHOT_BYTES);
+    long snapshotBytes = context.getSetting(ClusterSettings.SNAPSHOT_BYTES);
     if (snapshotBytes >= MIN_PACKED_BYTES) {
       PaddingIndex index = new PaddingIndex(snapshotBytes);
       recorder.addObserver(index::observeEvent);

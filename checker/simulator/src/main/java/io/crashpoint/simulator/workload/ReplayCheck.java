@@ -2,7 +2,7 @@ package io.crashpoint.simulator.workload;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.scenario.step.ValueType;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;

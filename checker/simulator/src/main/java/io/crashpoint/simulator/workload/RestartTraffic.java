@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.workload;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.network.Network;
@@ -33,7 +33,7 @@ public final class RestartTraffic {
       RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     RestartTraffic traffic = new RestartTraffic(context, cluster.getNetwork(), clients);
     cluster.setRestartListener(traffic::handleRestart);
-    long replayPercent = context.getSetting(Setting.REPLAY_PERCENT);
+    long replayPercent = context.getSetting(EnvironmentSettings.REPLAY_PERCENT);
     if (replayPercent > 0) {
       recorder.addObserver(
           (node, event) -> {
@@ -52,7 +52,7 @@ public final class RestartTraffic {
       context
           .queue()
           .scheduleAfter(
-              random.nextLong(context.getMicros(Setting.DISK_LATENCY)),
+              random.nextLong(context.getMicros(EnvironmentSettings.DISK_LATENCY)),
               () -> {
                 clients.callOnce(node, true);
                 network.redeliverPackets(node.getId(), count, Network.Chunks.NONE);

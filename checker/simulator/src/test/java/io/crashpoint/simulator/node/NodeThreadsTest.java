@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.SwitchFilter;
+import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;

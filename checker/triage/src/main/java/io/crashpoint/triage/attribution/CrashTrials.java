@@ -9,11 +9,11 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.Event;
@@ -52,7 +52,7 @@ final class CrashTrials {
     this.scenario =
         scenario.settings().getDiskModel() == DiskModel.CORRUPT && !history.wasPowerLostAfterSave()
             ? scenario.withSettings(
-                scenario.settings().withValue(Setting.DISK_MODEL, DiskModel.LINUX))
+                scenario.settings().withValue(EnvironmentSettings.DISK_MODEL, DiskModel.LINUX))
             : scenario;
     this.history = history;
     roles = new FileRoles(target.getTarget());

@@ -8,12 +8,12 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.FailureCause;
@@ -102,7 +102,7 @@ final class NodeHistory implements RunListener {
     this.end = end;
     masks = scenario.masks();
     maxSnapshotCount =
-        1 + MAX_SNAPSHOT_BYTES / (1 + scenario.settings().getLong(Setting.SNAPSHOT_BYTES));
+        1 + MAX_SNAPSHOT_BYTES / (1 + scenario.settings().getLong(ClusterSettings.SNAPSHOT_BYTES));
   }
 
   @Override

@@ -1,10 +1,10 @@
 package io.crashpoint.triage.location;
 
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.Preemption;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Preemption;
+import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.SwitchFilter;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.attribution.Attributor;
@@ -45,12 +45,13 @@ public final class PreemptionTrial {
   public static Finding addPreemptions(
       LoadedTarget target, Finding finding, RunStatistics statistics) {
     Scenario scenario = finding.scenario();
-    if (scenario.settings().getValue(Setting.PREEMPTION) == Preemption.NONE) {
+    if (scenario.settings().getValue(EnvironmentSettings.PREEMPTION) == Preemption.NONE) {
       return finding;
     }
     List<String> allSites = listSites(statistics.getThreadSwitches());
     Scenario unpreempted =
-        scenario.withSettings(scenario.settings().withValue(Setting.PREEMPTION, Preemption.NONE));
+        scenario.withSettings(
+            scenario.settings().withValue(EnvironmentSettings.PREEMPTION, Preemption.NONE));
     Cause cause = finding.cause();
     if (allSites.isEmpty()
         || statistics.getWork() > MAX_RUN_WORK
@@ -132,7 +133,7 @@ public final class PreemptionTrial {
 
   private static Scenario keepSwitches(Scenario scenario, Set<Integer> ids) {
     return scenario.withSettings(
-        scenario.settings().withValue(Setting.KEPT_SWITCHES, new SwitchFilter(ids)));
+        scenario.settings().withValue(EnvironmentSettings.KEPT_SWITCHES, new SwitchFilter(ids)));
   }
 
   private static Stream<Scenario> streamSchedules(Scenario scenario) {

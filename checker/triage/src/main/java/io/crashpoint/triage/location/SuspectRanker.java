@@ -7,9 +7,9 @@ import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
@@ -111,7 +111,7 @@ public final class SuspectRanker {
         otherRuns.stream()
             .filter(
                 run ->
-                    run.settings().getLong(Setting.SNAPSHOT_BYTES)
+                    run.settings().getLong(ClusterSettings.SNAPSHOT_BYTES)
                         <= Settings.FULL_SIZE_SNAPSHOT_BYTES));
     spectra.addRuns(Spectra.Source.RESEEDED, NeighbourScenarios.listReseeded(scenario).stream());
     spectra.addRuns(Spectra.Source.REDUCED, NeighbourScenarios.listReduced(scenario).stream());
@@ -264,12 +264,12 @@ public final class SuspectRanker {
   private static Stream<Scenario> streamOrdinaryScenarios(
       ScenarioFactory factory, Finding finding) {
     int profileIndex = SeedToken.parse(finding.seed()).schedule().profileIndex();
-    long snapshotBytes = finding.scenario().settings().getLong(Setting.SNAPSHOT_BYTES);
+    long snapshotBytes = finding.scenario().settings().getLong(ClusterSettings.SNAPSHOT_BYTES);
     return LongStream.range(0, ORDINARY_RUN_COUNT)
         .mapToObj(seed -> factory.createScenario(Schedule.createFresh(profileIndex, seed)))
         .map(
             scenario ->
-                scenario.settings().getLong(Setting.SNAPSHOT_BYTES) > snapshotBytes
+                scenario.settings().getLong(ClusterSettings.SNAPSHOT_BYTES) > snapshotBytes
                     ? scenario.withSettings(scenario.settings().withSnapshotBytes(snapshotBytes))
                     : scenario)
         .distinct();

@@ -1,7 +1,7 @@
 package io.crashpoint.triage.probe;
 
 import io.crashpoint.disk.CallKind;
-import io.crashpoint.scenario.step.Setting;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.workload.PaddingIndex;
 import io.crashpoint.trace.NodeSet;
@@ -35,7 +35,7 @@ public final class CaptureBudget {
 
   /** Charges the bytes that a capture of {@code point} would add; returns whether they fit. */
   public boolean reserveCapture(CrashPoint point) {
-    if (point.nextSetup().scenario().settings().getLong(Setting.SNAPSHOT_BYTES)
+    if (point.nextSetup().scenario().settings().getLong(ClusterSettings.SNAPSHOT_BYTES)
         >= PaddingIndex.MIN_SNAPSHOT_BYTES) {
       return true; // The disks pack such snapshots.
     }

@@ -2,10 +2,12 @@ package io.crashpoint.triage.shrink;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.seed.Reduction;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Mask;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.Digests;
@@ -50,12 +52,12 @@ final class EditGenerator {
   /** Steps name nodes, so the cluster keeps its size; timing stays as configured. */
   private static final List<Setting<?>> FIXED_SETTINGS =
       List.of(
-          Setting.VOTERS,
-          Setting.SPARES,
-          Setting.KEPT_SWITCHES,
-          Setting.ELECTION_TIMEOUT,
-          Setting.HEARTBEAT_INTERVAL,
-          Setting.SNAPSHOT_CHUNK_BYTES);
+          ClusterSettings.VOTERS,
+          ClusterSettings.SPARES,
+          EnvironmentSettings.KEPT_SWITCHES,
+          EnvironmentSettings.ELECTION_TIMEOUT,
+          EnvironmentSettings.HEARTBEAT_INTERVAL,
+          ClusterSettings.SNAPSHOT_CHUNK_BYTES);
 
   private enum Kind {
     STEP,
@@ -231,12 +233,12 @@ final class EditGenerator {
 
   private void addSettingEdits(Map<String, List<String>> libraryChoices) {
     Settings settings = trial.scenario().settings();
-    for (Setting<?> setting : Setting.listSettings()) {
+    for (Setting<?> setting : Settings.listSettings()) {
       if (isSimplifiable(settings, setting)) {
         addEdit(
             Kind.SETTING,
             setting.getKey().hashCode(),
-            setting == Setting.PREEMPTION ? FAULT_VALUE : DETAIL_VALUE,
+            setting == EnvironmentSettings.PREEMPTION ? FAULT_VALUE : DETAIL_VALUE,
             SETTING_RISK,
             candidate -> candidate.simplifiedSettings.add(setting));
       }

@@ -3,10 +3,12 @@ package io.crashpoint.triage.shrink;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
-import io.crashpoint.scenario.step.FaultKind;
-import io.crashpoint.scenario.step.Setting;
-import io.crashpoint.scenario.step.Settings;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunStatistics;
@@ -103,12 +105,12 @@ public final class Shrinker {
 
   private void shrinkRun(Map<String, List<String>> libraryChoices) {
     Settings settings = state.getBest().scenario().settings();
-    if (settings.getLong(Setting.SNAPSHOT_BYTES) > LARGE_SNAPSHOT_BYTES) {
+    if (settings.getLong(ClusterSettings.SNAPSHOT_BYTES) > LARGE_SNAPSHOT_BYTES) {
       // One run with large snapshots may exceed the budget, so this edit is not charged.
       tryEdit(
           candidate ->
               candidate.simplifiedSettings.addAll(
-                  List.of(Setting.SNAPSHOT_BYTES, Setting.SNAPSHOT_CHUNK_BYTES)));
+                  List.of(ClusterSettings.SNAPSHOT_BYTES, ClusterSettings.SNAPSHOT_CHUNK_BYTES)));
     }
     unchargedWork = reproducer.getWork();
     workBudget = Math.max(MAX_WORK, MIN_TRIAL_COUNT * state.getBest().work());
@@ -160,7 +162,8 @@ public final class Shrinker {
 
   private void simplifyFaults() {
     long startWork = reproducer.getWork();
-    for (Setting<?> setting : List.of(Setting.PREEMPTION, Setting.DISK_MODEL)) {
+    for (Setting<?> setting :
+        List.of(EnvironmentSettings.PREEMPTION, EnvironmentSettings.DISK_MODEL)) {
       if (hasBudget(startWork, MAX_FAULT_SIMPLIFICATION_WORK)
           && EditGenerator.isSimplifiable(state.getBest().scenario().settings(), setting)) {
         tryEdit(candidate -> candidate.simplifiedSettings.add(setting));

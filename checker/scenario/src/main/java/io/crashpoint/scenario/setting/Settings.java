@@ -1,9 +1,10 @@
-package io.crashpoint.scenario.step;
+package io.crashpoint.scenario.setting;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.SizeLimits;
 import java.time.Duration;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Function;
 
@@ -35,9 +36,14 @@ public final class Settings {
     }
   }
 
+  /** Returns every setting, in the order of declaration. */
+  public static List<Setting<?>> listSettings() {
+    return FaultSettings.GROUP.listSettings();
+  }
+
   /** Calls {@code valueOfSetting} for each setting in order; it returns a value of that type. */
   public static Settings create(Function<Setting<?>, Object> valueOfSetting) {
-    return new Settings(Setting.listSettings().stream().map(valueOfSetting).toArray());
+    return new Settings(listSettings().stream().map(valueOfSetting).toArray());
   }
 
   @SuppressWarnings("unchecked") // See create.
@@ -63,7 +69,7 @@ public final class Settings {
   }
 
   public DiskModel getDiskModel() {
-    return getValue(Setting.DISK_MODEL);
+    return getValue(EnvironmentSettings.DISK_MODEL);
   }
 
   /** Returns the model of a crash of {@code kind}: only a power loss loses unsynced data. */
@@ -72,26 +78,27 @@ public final class Settings {
   }
 
   public int getNodeCount() {
-    return getInt(Setting.VOTERS) + getInt(Setting.SPARES);
+    return getInt(ClusterSettings.VOTERS) + getInt(ClusterSettings.SPARES);
   }
 
   /** Returns the {@link NodeSet} of the initial voters. */
   public long getInitialVoters() {
-    return (1L << getInt(Setting.VOTERS)) - 1;
+    return (1L << getInt(ClusterSettings.VOTERS)) - 1;
   }
 
   /** Returns the number of messages that carry a snapshot's padded size. */
   public long getSnapshotChunkCount() {
-    return getLong(Setting.SNAPSHOT_BYTES) / getLong(Setting.SNAPSHOT_CHUNK_BYTES) + 1;
+    return getLong(ClusterSettings.SNAPSHOT_BYTES) / getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
+        + 1;
   }
 
   /** Returns what a node is told of these settings and of the {@code library}'s. */
   public NodeSettings createNodeSettings(SortedMap<String, String> library) {
     return new NodeSettings(
-        getValue(Setting.ELECTION_TIMEOUT).toMillis(),
-        getValue(Setting.HEARTBEAT_INTERVAL).toMillis(),
-        getInt(Setting.SNAPSHOT_CHUNK_BYTES),
-        getInt(Setting.SNAPSHOT_INTERVAL),
+        getValue(EnvironmentSettings.ELECTION_TIMEOUT).toMillis(),
+        getValue(EnvironmentSettings.HEARTBEAT_INTERVAL).toMillis(),
+        getInt(ClusterSettings.SNAPSHOT_CHUNK_BYTES),
+        getInt(ClusterSettings.SNAPSHOT_INTERVAL),
         library);
   }
 
@@ -117,9 +124,11 @@ public final class Settings {
             : Math.min(MAX_CHUNK_BYTES, limits.maxChunkBytes());
     long chunkBytes =
         Math.min(maxChunkBytes, Math.max(64, snapshotBytes / getSnapshotChunkCount() + 1));
-    long growth = (chunkBytes - 1) / getLong(Setting.SNAPSHOT_CHUNK_BYTES) + 1;
-    return withValue(Setting.SNAPSHOT_BYTES, snapshotBytes)
-        .withValue(Setting.SNAPSHOT_CHUNK_BYTES, chunkBytes)
-        .withValue(Setting.BANDWIDTH, Math.min(1L << 40, getLong(Setting.BANDWIDTH) * growth));
+    long growth = (chunkBytes - 1) / getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES) + 1;
+    return withValue(ClusterSettings.SNAPSHOT_BYTES, snapshotBytes)
+        .withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, chunkBytes)
+        .withValue(
+            EnvironmentSettings.BANDWIDTH,
+            Math.min(1L << 40, getLong(EnvironmentSettings.BANDWIDTH) * growth));
   }
 }

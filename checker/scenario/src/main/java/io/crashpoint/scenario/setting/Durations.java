@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.step;
+package io.crashpoint.scenario.setting;
 
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

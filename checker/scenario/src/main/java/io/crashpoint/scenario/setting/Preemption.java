@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.step;
+package io.crashpoint.scenario.setting;
 
 /** How a run chooses the points at which a running thread is suspended. */
 public enum Preemption {

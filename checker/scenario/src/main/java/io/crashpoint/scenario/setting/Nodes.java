@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.step;
+package io.crashpoint.scenario.setting;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;

@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.step;
+package io.crashpoint.scenario.setting;
 
 import io.crashpoint.trace.Digests;
 import java.util.HashSet;
