@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
+import io.crashpoint.scenario.step.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -130,6 +131,25 @@ class ArchitectureIT {
           .allowEmptyShould(true)
           .check(classes);
     }
+  }
+
+  /**
+   * A guided run replaces the later steps of its parent, and must repeat the trace up to them. So
+   * the simulator reads StartedSteps. The listed classes run the steps, or use later ones only to
+   * decide what to retain.
+   */
+  @Test
+  void simulatorDoesNotReadLaterSteps() {
+    noClasses()
+        .that()
+        .resideInAPackage(formatPackage("simulator"))
+        .and()
+        .haveNameNotMatching(
+            ".*\\.(Simulation|StartedSteps|StepRunner|ScriptMonitor|FaultCycle|DroppedPackets|PacketHistory|FullDiskCheck)")
+        .should()
+        .callMethod(Scenario.class, "steps")
+        .because("a later step must change no earlier event; use RunContext.startedSteps")
+        .check(classes);
   }
 
   private static Stream<String> listReachable(String module) {

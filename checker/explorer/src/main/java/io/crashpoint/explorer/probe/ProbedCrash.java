@@ -28,11 +28,7 @@ public record ProbedCrash(
     int node = crashPoint.address().node();
     int incarnation = crashPoint.address().incarnation() + 1;
     CallAddress call = point.nextCall();
-    CallAddress address =
-        call == null
-            ? CallAddress.createRecoveryEnd(node, incarnation)
-            : new CallAddress(
-                node, incarnation, call.phase(), call.role(), call.call(), call.occurrence());
+    CallAddress address = call == null ? CallAddress.createRecoveryEnd(node, incarnation) : call;
     return new ProbedCrash(crashPoint, effect, new Fault(address, crash));
   }
 

@@ -13,6 +13,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
@@ -48,7 +49,7 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
     }
   }
 
-  record Restart(int node, DiskImage image, RecoveredState state, long timeMicros) {}
+  record Restart(int node, DiskImage image, RecoveredState state, NodeTime time) {}
 
   static RecordedRun recordScenario(LoadedTarget target, Scenario scenario, String description) {
     return WatchedTask.callWatched(description, () -> recordScenario(target, scenario));
@@ -78,7 +79,11 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
                 events.add(new NodeEvent(node, event));
                 if (event instanceof Event.Recovered recovered && images.containsKey(node)) {
                   restarts.add(
-                      new Restart(node, images.remove(node), recovered.state(), timeMicros));
+                      new Restart(
+                          node,
+                          images.remove(node),
+                          recovered.state(),
+                          new NodeTime(incarnation, timeMicros, 0)));
                 }
               }
             });

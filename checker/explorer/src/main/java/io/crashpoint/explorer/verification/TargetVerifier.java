@@ -15,7 +15,6 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
-import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
@@ -222,7 +221,7 @@ public final class TargetVerifier {
                         restart.node(),
                         restart.image(),
                         new FileRoles(fresh.getTarget()),
-                        new NodeTime(restart.timeMicros(), 0),
+                        restart.time(),
                         /* capturePoints= */ false));
         if (!restart.state().equals(probe.state())) {
           return "node "

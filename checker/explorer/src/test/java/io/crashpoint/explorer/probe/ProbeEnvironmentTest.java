@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.probe;
 
+import static io.crashpoint.explorer.TestTargets.CORRECT;
 import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
 import static io.crashpoint.explorer.TestTargets.executeFirstRun;
@@ -20,6 +21,9 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.TargetNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +63,33 @@ class ProbeEnvironmentTest {
 
     assertThat(result.verdict()).as(result.message()).isEqualTo(Verdict.PASS);
     assertThat(result.crashPoints().recoveries()).isPositive();
+  }
+
+  @Test
+  void clusterRepeatsASecondCrashInARecoveryWithRandomCalls() {
+    LoadedTarget target =
+        CORRECT.withTarget(
+            new ForwardingTarget(CORRECT.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                Path directory = environment.getDataDirectory();
+                if (Files.exists(directory.resolve("started"))) {
+                  for (int count = environment.getRandom().nextInt(1000); count >= 0; count--) {
+                    syncPath(directory);
+                  }
+                  TestTargets.createUnsafely(directory, "recovered");
+                } else {
+                  Files.createFile(directory.resolve("started"));
+                  syncPath(directory);
+                }
+                return super.startNode(environment);
+              }
+            });
+
+    RunResult result =
+        executeFirstRun(createExecutor(target, "faults: {crashes: 0}\nsteps: [{write: 3}]"));
+
+    assertThat(result.verdict()).as(result.message()).isEqualTo(Verdict.VIOLATION);
   }
 
   @Test

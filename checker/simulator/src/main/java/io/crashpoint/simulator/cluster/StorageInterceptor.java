@@ -91,7 +91,9 @@ final class StorageInterceptor {
                 recorder.getValidator(),
                 cluster.getNode(nodeId).getDeployment().getSetup(),
                 new NodeTime(
-                    context.queue().getNowMicros(), incarnation.getWallClockOffsetMillis())),
+                    address.incarnation(),
+                    context.queue().getNowMicros(),
+                    incarnation.getWallClockOffsetMillis())),
             injection != null);
     if (chosen != null) {
       injection = new FaultInjector.Injection(chosen, -1);

@@ -96,7 +96,7 @@ final class LargeCommandCheck {
 
   private boolean canLimitsDiffer() {
     return context.getSetting(ClusterSettings.UPGRADE_FROM) != 0
-        || context.scenario().steps().stream().anyMatch(Step.Reconfigure.class::isInstance);
+        || context.startedSteps().getSteps().stream().anyMatch(Step.Reconfigure.class::isInstance);
   }
 
   private boolean isAlwaysRefused(ClusterNode leader, int commandBytes, long timeoutMicros) {

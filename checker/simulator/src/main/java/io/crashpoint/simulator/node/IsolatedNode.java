@@ -43,6 +43,7 @@ public final class IsolatedNode implements IncarnationHost {
   private static final int MAX_POINT_COUNT = 64;
 
   private final Incarnation incarnation;
+  private final int incarnationNumber;
   private final FileRoles roles;
   private final EventQueue queue;
   private long wallClockOffsetMillis;
@@ -83,7 +84,7 @@ public final class IsolatedNode implements IncarnationHost {
    * @param callIndex the number of mutating calls that the recovery has made
    * @param contextHash a hash of the next mutating call, the previous one, and the shape of
    *     unsynced data
-   * @param nextCall the address of that call in incarnation 0; null at the end of the recovery
+   * @param nextCall the address of that call; null at the end of the recovery
    */
   public record RecoveryPoint(
       int callIndex,
@@ -92,11 +93,13 @@ public final class IsolatedNode implements IncarnationHost {
       NodeTime time,
       @Nullable CallAddress nextCall) {}
 
-  private IsolatedNode(RunContext context, int node, DiskImage image, FileRoles roles) {
+  private IsolatedNode(
+      RunContext context, int node, int incarnationNumber, DiskImage image, FileRoles roles) {
+    this.incarnationNumber = incarnationNumber;
 
     this.roles = roles;
     queue = context.queue();
-    incarnation = new Incarnation(context, this, node, 0, image);
+    incarnation = new Incarnation(context, this, node, incarnationNumber, image);
   }
 
   /** Returns the formatted disk of a node that has never run. */
@@ -106,7 +109,7 @@ public final class IsolatedNode implements IncarnationHost {
     boolean blocks = context.target().getThreadMode() == ThreadMode.SIMULATED;
     RunContext ownContext = blocks ? context.withNewQueue() : context;
     IsolatedNode formatter =
-        new IsolatedNode(ownContext, node, DiskImage.EMPTY, new FileRoles(target));
+        new IsolatedNode(ownContext, node, 0, DiskImage.EMPTY, new FileRoles(target));
     formatter.incarnation.runAdapterCall(
         () -> {
           target.formatNode(
@@ -151,7 +154,8 @@ public final class IsolatedNode implements IncarnationHost {
     RunContext context = RunContext.create(target, scenario, new PagePool(0));
     context.queue().advanceTime(startTime.virtualMicros());
     long deadlineMicros = startTime.virtualMicros() + context.getRecoveryBoundMicros();
-    IsolatedNode probe = new IsolatedNode(context, node, image, roles);
+    IsolatedNode probe =
+        new IsolatedNode(context, node, startTime.incarnationNumber(), image, roles);
     probe.probing = true;
     probe.wallClockOffsetMillis = startTime.wallClockOffsetMillis();
     probe.capturePoints = capturePoints;
@@ -203,7 +207,12 @@ public final class IsolatedNode implements IncarnationHost {
       capturePoint(
           callHash,
           new CallAddress(
-              incarnation.getNodeId(), 0, Phase.RECOVERY, role.name(), call.kind(), occurrence));
+              incarnation.getNodeId(),
+              incarnationNumber,
+              Phase.RECOVERY,
+              role.name(),
+              call.kind(),
+              occurrence));
     }
     return null;
   }
@@ -221,7 +230,7 @@ public final class IsolatedNode implements IncarnationHost {
                 mutationCount,
                 contextHash,
                 disk.captureState(),
-                new NodeTime(queue.getNowMicros(), wallClockOffsetMillis),
+                new NodeTime(incarnationNumber, queue.getNowMicros(), wallClockOffsetMillis),
                 nextCall));
       }
       mutationCount++;

@@ -48,6 +48,7 @@ public final class Prober {
 
   private record CachedRecovery(
       int node,
+      int incarnationNumber,
       NodeSetup setup,
       FaultKind kind,
       long fingerprint,
@@ -120,6 +121,7 @@ public final class Prober {
     for (CachedRecovery cached : cache) {
       // After a process kill, equal reads do not imply equal unsynced leftovers.
       if (cached.node() == node
+          && cached.incarnationNumber() == point.time().incarnationNumber()
           && cached.setup().equals(setup)
           && cached.kind() == kind
           && (cached.fingerprint() == image.getFingerprint()
@@ -142,7 +144,14 @@ public final class Prober {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();
       }
-      cache.addFirst(new CachedRecovery(node, setup, kind, image.getFingerprint(), recovery));
+      cache.addFirst(
+          new CachedRecovery(
+              node,
+              point.time().incarnationNumber(),
+              setup,
+              kind,
+              image.getFingerprint(),
+              recovery));
     }
     return recovery;
   }
