@@ -3,10 +3,12 @@ package io.crashpoint.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -36,26 +38,91 @@ class BacklogTest {
   }
 
   @Test
-  void leaderCompactsAndServesWhileTransferHangs() throws IOException {
-    startWithLaggingFollower(SETTINGS).snapshotDelayMillis = 5000;
+  void leaderServesWithinItsDiskBudgetWhileTransferHangs() throws IOException {
+    int backlogEntryCount = 2;
+    startWithLaggingFollower(SETTINGS.withMaxBacklogBytes(backlogEntryCount * ENTRY_BYTES))
+            .snapshotDelayMillis =
+        5000;
 
-    assertThat(proposeCommands(100)).isZero();
+    int maxSegmentCount = 0;
+    for (int round = 0; round < 100; round++) {
+      assertThat(proposeCommands(10)).isZero();
+      maxSegmentCount = Math.max(maxSegmentCount, countSegments(A));
+    }
 
-    assertThat(countSegments(A)).isLessThan(10);
+    // A segment holds five entries.
+    int budgetSegmentCount = 64 * backlogEntryCount / 5;
+    assertThat(maxSegmentCount).isBetween(budgetSegmentCount - 3, budgetSegmentCount + 5);
   }
 
   @Test
-  void slowTransferPacesProposalsAndIsNotRepeated() throws IOException {
+  void slowTransferRefusesNoProposalAndIsNotRepeated() throws IOException {
     TestCluster.Member follower = startWithLaggingFollower(SETTINGS);
     follower.snapshotDelayMillis = 150;
 
-    assertThat(proposeCommands(50)).as("refused once the backlog is full").isPositive();
-    assertThat(proposeCommands(50)).as("refused during the transfer").isBetween(25L, 49L);
+    assertThat(proposeCommands(400)).isZero();
 
-    cluster.runFor(3000);
     cluster.awaitText(C, cluster.getMember(A).stateMachine.getText());
     assertThat(follower.installCount).isOne();
-    assertThat(proposeCommands(10)).isZero();
+    assertThat(proposeCommands(2 * SNAPSHOT_INTERVAL_ENTRIES)).isZero();
+    assertThat(countSegments(A)).as("segments after the catch-up").isLessThan(5);
+  }
+
+  @Test
+  void followerThatIsSlowerThanTheWritesStopsNone() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS, 3, 3);
+    TestCluster.Member follower = cluster.getMember(C);
+    follower.logDelayMillis = 50;
+    follower.snapshotDelayMillis = 50;
+
+    assertThat(proposeCommands(2000)).isZero();
+
+    follower.logDelayMillis = 0;
+    follower.snapshotDelayMillis = 0;
+    cluster.awaitText(C, cluster.getMember(A).stateMachine.getText());
+  }
+
+  @Test
+  void formerLeaderSendsNoEntryThatItReadFromDisk() throws IOException {
+    delayReadOfSpilledEntries(600);
+    cluster.setIsolated(A, true);
+    cluster.runUntil(() -> cluster.getMember(A).role != Role.LEADER);
+    Predicate<Message> isAppendFromLeader =
+        message -> message.senderId() == A && message.body() instanceof Message.AppendRequest;
+    List<Message> earlierRequests = cluster.findMessages(isAppendFromLeader);
+
+    cluster.runFor(2000);
+
+    assertThat(cluster.findMessages(isAppendFromLeader)).hasSameSizeAs(earlierRequests);
+  }
+
+  @Test
+  void leaderThatCannotReadEntriesForItsQuorumStepsDown() throws IOException {
+    delayReadOfSpilledEntries(4000);
+
+    CompletableFuture<byte[]> write = cluster.getNode(A).proposeCommand(new byte[] {'x'});
+    cluster.runFor(2000);
+
+    assertThat(write).isCompletedExceptionally();
+    assertThat(cluster.findLeader()).isEqualTo(B);
+    cluster.getMember(A).logDelayMillis = 0;
+  }
+
+  @Test
+  void leaderStopsInsteadOfSendingDamagedEntry() throws IOException {
+    TestCluster.Member follower = startWithSpilledEntries();
+    Path segment = TestFiles.listTree(cluster.getDirectory(A).resolve("log")).get(3);
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length - 5] ^= 1;
+    Files.write(segment, content);
+
+    follower.snapshotDelayMillis = 0;
+    cluster.runUntil(() -> cluster.getMember(A).failure != null);
+
+    assertThat(cluster.getMember(A).failure)
+        .hasMessageContaining(segment.toString())
+        .hasMessageContaining("is damaged");
+    cluster.awaitText(C, cluster.getMember(B).stateMachine.getText());
   }
 
   @Test
@@ -262,6 +329,24 @@ class BacklogTest {
     cluster.writeText("b".repeat(50));
     cluster.setIsolated(C, false);
     return cluster.getMember(C);
+  }
+
+  /** Returns C, whose transfer is in progress while the entries after it have left A's memory. */
+  private TestCluster.Member startWithSpilledEntries() throws IOException {
+    TestCluster.Member follower = startWithLaggingFollower(SETTINGS);
+    follower.snapshotDelayMillis = 150;
+    assertThat(proposeCommands(5 * SNAPSHOT_INTERVAL_ENTRIES)).isZero();
+    assertThat(follower.installCount).isZero();
+    return follower;
+  }
+
+  /** Returns once A has started a read of entries for C that takes {@code delayMillis}. */
+  private void delayReadOfSpilledEntries(long delayMillis) throws IOException {
+    TestCluster.Member follower = startWithSpilledEntries();
+    cluster.runFor(20);
+    cluster.getMember(A).logDelayMillis = delayMillis;
+    cluster.runUntil(() -> follower.installCount == 1);
+    cluster.runFor(20);
   }
 
   /** Proposes one command to A each 10 ms, and returns how many failed. */

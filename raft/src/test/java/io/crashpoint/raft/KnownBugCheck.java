@@ -86,22 +86,6 @@ class KnownBugCheck {
     }
   }
 
-  @Test
-  void slowFollowerStopsNoWritesForTenElectionTimeouts() throws IOException {
-    RaftSettings settings = new RaftSettings(200, 1 << 20, 10, 0, 4, 2, 10, 100, 1000, true, 440);
-    try (TestCluster cluster = TestCluster.startServing(directory, settings, 3, 3)) {
-      cluster.getMember(C).logDelayMillis = 50;
-      cluster.getMember(C).snapshotDelayMillis = 50;
-      int refusalCount = 0;
-      for (int count = 0; count < 2000; count++) {
-        var proposal = cluster.getNode(A).proposeCommand(new byte[] {'b'});
-        cluster.runFor(10);
-        refusalCount = proposal.isCompletedExceptionally() ? refusalCount + 1 : 0;
-        assertThat(refusalCount).as("successive refusals by a healthy majority").isLessThan(100);
-      }
-    }
-  }
-
   private static void assertNoLeaderIsElected(TestCluster cluster) {
     cluster.runFor(3000);
     assertThat(cluster.findLeader())

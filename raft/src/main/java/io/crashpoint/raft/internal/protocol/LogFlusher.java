@@ -1,6 +1,7 @@
 package io.crashpoint.raft.internal.protocol;
 
 import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.internal.log.EntryBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -5,7 +5,6 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.StorageStamp;
 import io.crashpoint.raft.StorageStatus;
-import io.crashpoint.raft.internal.CatchUpThrottle;
 import io.crashpoint.raft.internal.Encoding;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -17,12 +16,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerReplicator {
   private static final int MAX_BATCH_BYTES = 1 << 20;
+  private static final int READ_ELECTION_TIMEOUTS = 10;
 
   private final Replica replica;
   private final RaftLog log;
   private final LongSupplier readRound;
   private final int peerId;
-  private final CatchUpThrottle throttle;
+  private final EntryLoader loader;
 
   /** A ring of the last index of each unacknowledged batch. */
   private final long[] batchEnds;
@@ -55,9 +55,7 @@ final class PeerReplicator {
     this.nextIndex = nextIndex;
     this.readRound = readRound;
     log = replica.log();
-    throttle =
-        new CatchUpThrottle(
-            replica.context()::getTimeMillis, replica.getSettings().electionTimeoutMillis());
+    loader = new EntryLoader(replica, this::sendEntries);
     batchEnds = new long[replica.getSettings().pipelineDepth()];
     contactMillis = replica.context().getTimeMillis();
     storageId = getPeerStamp().storageId();
@@ -92,6 +90,7 @@ final class PeerReplicator {
 
   /** Keeps the entries that the peer will need after the snapshot that it is receiving. */
   long getCompactionLimit() {
+    dropOvertakenTransfer();
     return snapshotSender == null ? Long.MAX_VALUE : snapshotSender.getSnapshotIndex();
   }
 
@@ -132,12 +131,6 @@ final class PeerReplicator {
 
   void handleAccepted(Message.AppendAccepted response) {
     recordContact(response.readRound());
-    if (response.matchIndex() > matchIndex && maxCatchUpLag > 0) {
-      // Half of the peer's rate, so that its lag shrinks.
-      throttle.recordProgress(log.countBytes(matchIndex, response.matchIndex()) / 2);
-    } else if (isInstallAcknowledged(response.matchIndex())) {
-      throttle.recordProgress(0);
-    }
     if (response.matchIndex() > log.getLastIndex()) {
       throw new IllegalStateException(
           "node "
@@ -148,7 +141,8 @@ final class PeerReplicator {
               + log.getLastIndex());
     }
     matchIndex = Math.max(matchIndex, response.matchIndex());
-    if (probing && matchIndex >= (snapshotSender == null ? nextIndex - 1 : log.getBaseIndex())) {
+    if (probing
+        && matchIndex >= (snapshotSender == null ? nextIndex - 1 : log.getStoredBaseIndex())) {
       startProbing(matchIndex + 1);
       probing = false;
     }
@@ -168,7 +162,7 @@ final class PeerReplicator {
       return;
     }
     startProbing(Math.max(matchIndex + 1, Math.min(previousIndex, response.hintIndex() + 1)));
-    if (nextIndex <= log.getBaseIndex()) {
+    if (nextIndex <= log.getStoredBaseIndex()) {
       snapshotSender = new SnapshotSender(replica, peerId);
       snapshotSender.sendChunkAt(0);
     }
@@ -176,12 +170,6 @@ final class PeerReplicator {
 
   void handleChunkRequest(Message.ChunkRequest request) {
     recordContact(0);
-    if (request.nextOffset() > 0
-        && (snapshotSender == null
-            || request.snapshotIndex() < snapshotSender.getSnapshotIndex())) {
-      // The peer stored a chunk of a dropped transfer, so it is slow and has not stalled.
-      throttle.recordProgress(0);
-    }
     if (snapshotSender == null
         || request.snapshotIndex() != snapshotSender.getSnapshotIndex()
         || request.nextOffset() == snapshotSender.getOffset()) {
@@ -191,11 +179,6 @@ final class PeerReplicator {
       // The peer dropped its partial file. The next transfer takes the newest snapshot.
       startProbing(nextIndex);
     } else {
-      double fraction = snapshotSender.recordReceivedOffset(request.nextOffset());
-      if (fraction > 0) {
-        throttle.recordProgress(
-            (long) Math.ceil(fraction * replica.getSettings().maxBacklogBytes() / 2));
-      }
       snapshotSender.sendChunkAt(request.nextOffset());
     }
   }
@@ -207,8 +190,12 @@ final class PeerReplicator {
     }
     skipCompactedEntries();
     while (nextIndex <= log.getLastIndex() && batchCount < (probing ? 1 : batchEnds.length)) {
-      long lastIndex = findBatchEnd();
-      sendAppendRequest(nextIndex - 1, log.copyEntries(nextIndex, lastIndex));
+      List<LogEntry> batch = selectBatch(loader.pollEntries(nextIndex));
+      if (batch.isEmpty()) {
+        return;
+      }
+      long lastIndex = nextIndex + batch.size() - 1;
+      sendAppendRequest(nextIndex - 1, batch);
       batchEnds[(firstBatch + batchCount++) % batchEnds.length] = lastIndex;
       if (!probing) {
         nextIndex = lastIndex + 1;
@@ -218,6 +205,7 @@ final class PeerReplicator {
 
   /** The heartbeat follows the last entry sent, so its rejection reveals a lost batch. */
   void handleHeartbeatTimer() {
+    dropOvertakenTransfer();
     if (snapshotSender != null && !isResponsive()) {
       startProbing(nextIndex);
     }
@@ -226,16 +214,22 @@ final class PeerReplicator {
     } else {
       skipCompactedEntries();
     }
-    sendAppendRequest(Math.max(nextIndex - 1, log.getBaseIndex()), List.of());
+    sendAppendRequest(Math.max(nextIndex - 1, log.getStoredBaseIndex()), List.of());
   }
 
   /** Sends a heartbeat that the peer accepts even if it overtakes the batches in flight. */
   void sendHeartbeat() {
     sendAppendRequest(
-        Math.max(probing ? nextIndex - 1 : matchIndex, log.getBaseIndex()), List.of());
+        Math.max(probing ? nextIndex - 1 : matchIndex, log.getStoredBaseIndex()), List.of());
   }
 
-  void closeSnapshotSender() {
+  /** Ends the reads in progress, after which nothing is sent. */
+  void stopReplication() {
+    closeSnapshotSender();
+    loader.closeLoader();
+  }
+
+  private void closeSnapshotSender() {
     if (snapshotSender != null) {
       maxCatchUpLag = 2 * (log.getLastIndex() - snapshotSender.getSnapshotIndex() + 1);
       snapshotSender.closeSender();
@@ -249,7 +243,7 @@ final class PeerReplicator {
    * which bounds the log.
    */
   long getCatchUpLimit() {
-    if (matchIndex < log.getBaseIndex()
+    if (matchIndex < log.getStoredBaseIndex()
         || matchIndex == log.getLastIndex()
         || log.getLastIndex() - matchIndex > maxCatchUpLag
         || !isResponsive()) {
@@ -259,45 +253,22 @@ final class PeerReplicator {
   }
 
   /**
-   * Returns whether the log may grow. Once the entries that are kept for this peer reach {@code
-   * maxBacklogBytes}, it grows only as the peer advances. A peer that has stalled loses them
-   * instead.
+   * Returns whether this node's own disk has withheld the next chunk or entries for long since
+   * {@code sinceMillis}.
    */
-  boolean checkBacklog() {
-    if (!isBacklogFull()) {
-      return true;
-    }
-    if (!throttle.isStalled()) {
-      return throttle.hasCredit();
-    }
-    if (snapshotSender != null) {
+  boolean isReadStalled(long sinceMillis) {
+    long startMillis =
+        snapshotSender == null ? loader.getReadStartMillis() : snapshotSender.getReadStartMillis();
+    return replica.context().getTimeMillis()
+            - (long) READ_ELECTION_TIMEOUTS * replica.getSettings().electionTimeoutMillis()
+        > Math.max(startMillis, sinceMillis);
+  }
+
+  /** Starts over if the entries after the snapshot in transfer have exceeded the disk budget. */
+  private void dropOvertakenTransfer() {
+    if (snapshotSender != null && snapshotSender.getSnapshotIndex() < log.getStoredBaseIndex()) {
       startProbing(nextIndex);
     }
-    maxCatchUpLag = 0;
-    return true;
-  }
-
-  /** See {@link SnapshotSender#isReadStalled}. */
-  boolean isReadStalled(long sinceMillis) {
-    return snapshotSender != null && snapshotSender.isReadStalled(sinceMillis);
-  }
-
-  void chargeCommand(int commandBytes) {
-    if (isBacklogFull()) {
-      throttle.chargeBytes(Encoding.getCommandSize(commandBytes));
-    }
-  }
-
-  /** The install of a dropped transfer counts too; else each later one would be dropped as well. */
-  private boolean isInstallAcknowledged(long acknowledgedIndex) {
-    return acknowledgedIndex > matchIndex
-        && (snapshotSender != null || acknowledgedIndex < log.getBaseIndex());
-  }
-
-  private boolean isBacklogFull() {
-    long keptIndex = Math.min(getCompactionLimit(), getCatchUpLimit());
-    return log.countBytes(keptIndex, log.getSnapshotIndex())
-        >= replica.getSettings().maxBacklogBytes();
   }
 
   private StorageStamp getPeerStamp() {
@@ -323,24 +294,22 @@ final class PeerReplicator {
 
   /** Only a rejection starts a snapshot transfer, so none is spent on a peer that is down. */
   private void skipCompactedEntries() {
-    if (nextIndex <= log.getBaseIndex()) {
-      startProbing(log.getBaseIndex() + 1);
+    if (nextIndex <= log.getStoredBaseIndex()) {
+      startProbing(log.getStoredBaseIndex() + 1);
     }
   }
 
-  private long findBatchEnd() {
-    long limit =
-        Math.min(log.getLastIndex(), nextIndex + replica.getSettings().maxBatchEntries() - 1);
-    long lastIndex = nextIndex;
-    int batchBytes = Encoding.getSize(log.getEntry(lastIndex));
-    while (lastIndex < limit) {
-      batchBytes += Encoding.getSize(log.getEntry(lastIndex + 1));
-      if (batchBytes > MAX_BATCH_BYTES) {
+  /** Returns a copy of as many of the first {@code entries} as one request holds. */
+  private List<LogEntry> selectBatch(List<LogEntry> entries) {
+    int maxCount = Math.min(entries.size(), replica.getSettings().maxBatchEntries());
+    int entryCount = 0;
+    for (int batchBytes = 0; entryCount < maxCount; entryCount++) {
+      batchBytes += Encoding.getSize(entries.get(entryCount));
+      if (entryCount > 0 && batchBytes > MAX_BATCH_BYTES) {
         break;
       }
-      lastIndex++;
     }
-    return lastIndex;
+    return List.copyOf(entries.subList(0, entryCount));
   }
 
   private void sendAppendRequest(long previousIndex, List<LogEntry> entries) {

@@ -4,6 +4,8 @@ import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.SnapshotMetadata;
+import io.crashpoint.raft.internal.log.EntryBuffer;
+import io.crashpoint.raft.internal.log.SpilledEntries;
 import io.crashpoint.raft.internal.storage.SnapshotReader;
 import io.crashpoint.raft.internal.storage.StoredHistory;
 import java.util.List;
@@ -19,6 +21,7 @@ final class RaftLog {
   private final EntryBuffer entries = new EntryBuffer();
   private final ConfigurationHistory configurations = new ConfigurationHistory();
   private final LogFlusher flusher;
+  private final SpilledEntries spilledEntries;
   private Configuration configuration = Configuration.EMPTY;
   private @Nullable SnapshotMetadata snapshot;
   private long commitIndex;
@@ -27,6 +30,7 @@ final class RaftLog {
     this.context = context;
     this.onCommit = onCommit;
     flusher = new LogFlusher(context, entries, onDurable);
+    spilledEntries = new SpilledEntries(entries, context.settings().maxBacklogBytes());
   }
 
   /** Takes over the recovered history. */
@@ -52,6 +56,11 @@ final class RaftLog {
     return entries.getBaseIndex();
   }
 
+  /** Returns the index before the first entry that can be sent, from memory or from disk. */
+  long getStoredBaseIndex() {
+    return spilledEntries.getBaseIndex();
+  }
+
   long getLastIndex() {
     return entries.getLastIndex();
   }
@@ -61,7 +70,7 @@ final class RaftLog {
   }
 
   long getTerm(long index) {
-    return entries.getTerm(index);
+    return index < getBaseIndex() ? spilledEntries.getTerm(index) : entries.getTerm(index);
   }
 
   LogEntry getEntry(long index) {
@@ -77,6 +86,11 @@ final class RaftLog {
 
   List<LogEntry> copyEntries(long firstIndex, long lastIndex) {
     return entries.copyEntries(firstIndex, lastIndex);
+  }
+
+  /** See {@link EntryBuffer#viewEntries}. */
+  List<LogEntry> viewEntries(long firstIndex) {
+    return entries.viewEntries(firstIndex);
   }
 
   /** Returns whether the history contains a leader's entry. Compacted entries are committed. */
@@ -159,13 +173,17 @@ final class RaftLog {
     }
   }
 
-  /** Adopts a durable local snapshot and drops the entries through {@code compactionIndex}. */
-  void compactHistory(SnapshotMetadata metadata, long compactionIndex) {
+  /**
+   * Adopts a durable local snapshot and drops the entries through {@code compactionIndex}. Those
+   * after {@code compactionLimit} stay on disk for lagging peers.
+   */
+  void compactHistory(SnapshotMetadata metadata, long compactionIndex, long compactionLimit) {
     snapshot = metadata;
     configurations.setBase(metadata.index(), metadata.configuration());
-    if (compactionIndex > getBaseIndex()) {
-      entries.removeEntriesThrough(compactionIndex);
-      context.storage().getLog().compactPrefix(compactionIndex);
+    long oldBaseIndex = getStoredBaseIndex();
+    spilledEntries.spillEntries(Math.max(compactionIndex, getBaseIndex()), compactionLimit);
+    if (getStoredBaseIndex() > oldBaseIndex) {
+      context.storage().getLog().compactPrefix(getStoredBaseIndex());
     }
   }
 
@@ -176,6 +194,7 @@ final class RaftLog {
     entries.resetEntries(metadata.index(), metadata.term());
     flusher.markAllDurable();
     context.listener().onInstallFinished(metadata);
+    spilledEntries.clearEntries();
     configurations.removeChangesAfter(metadata.index());
     configurations.setBase(metadata.index(), metadata.configuration());
     updateConfiguration();

@@ -9,17 +9,12 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotSender {
   private static final int RESEND_HEARTBEAT_COUNT = 2;
   private static final int MAX_RESEND_HEARTBEAT_COUNT = 16;
-  private static final int READ_ELECTION_TIMEOUTS = 10;
 
   private final NodeContext context;
   private final Outbox outbox;
   private final int peerId;
   private final long snapshotIndex;
 
-  /** Written on the snapshot executor before the first chunk is sent. */
-  private volatile long dataBytes;
-
-  private long receivedOffset;
   private long readStartMillis;
   private long offset;
   private Message.@Nullable SnapshotChunk chunkInFlight;
@@ -41,28 +36,13 @@ final class SnapshotSender {
     snapshotIndex = replica.log().getSnapshotIndex();
   }
 
-  /**
-   * Returns whether this node's own disk has withheld the next chunk for long since {@code
-   * sinceMillis}.
-   */
-  boolean isReadStalled(long sinceMillis) {
-    return chunkInFlight == null
-        && context.getTimeMillis() - Math.max(readStartMillis, sinceMillis)
-            > (long) READ_ELECTION_TIMEOUTS * context.settings().electionTimeoutMillis();
+  /** Returns when the read in progress started, or {@link Long#MAX_VALUE} if there is none. */
+  long getReadStartMillis() {
+    return chunkInFlight == null ? readStartMillis : Long.MAX_VALUE;
   }
 
   long getSnapshotIndex() {
     return snapshotIndex;
-  }
-
-  /** Returns the fraction of the snapshot that the peer has received since its furthest request. */
-  double recordReceivedOffset(long nextOffset) {
-    long byteCount = Math.min(nextOffset, dataBytes) - receivedOffset;
-    if (byteCount <= 0) {
-      return 0;
-    }
-    receivedOffset += byteCount;
-    return (double) byteCount / dataBytes;
   }
 
   long getOffset() {
@@ -104,7 +84,6 @@ final class SnapshotSender {
 
   private void readChunk(long chunkOffset) throws IOException {
     SnapshotReader snapshot = getReader();
-    dataBytes = snapshot.getDataBytes();
     byte[] data = new byte[snapshot.getBlockBytes(chunkOffset)];
     int checksum = snapshot.readBlock(chunkOffset, data);
     boolean last = chunkOffset + data.length == snapshot.getDataBytes();

@@ -1,4 +1,4 @@
-package io.crashpoint.raft.internal.protocol;
+package io.crashpoint.raft.internal.log;
 
 import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.internal.Encoding;
@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The retained log entries in memory, and the index and term of the entry before them. */
-final class EntryBuffer {
+public final class EntryBuffer {
   private final List<LogEntry> entries = new ArrayList<>();
 
   /** Element {@code n} is the running total of encoded bytes at {@code baseIndex + n}. */
@@ -15,35 +15,40 @@ final class EntryBuffer {
   private long baseIndex;
   private long baseTerm;
 
-  long getBaseIndex() {
+  public long getBaseIndex() {
     return baseIndex;
   }
 
-  long getLastIndex() {
+  public long getLastIndex() {
     return baseIndex + entries.size();
   }
 
-  LogEntry getEntry(long index) {
+  public LogEntry getEntry(long index) {
     return entries.get(getPosition(index));
   }
 
-  long getTerm(long index) {
+  public long getTerm(long index) {
     return index == baseIndex ? baseTerm : getEntry(index).term();
   }
 
   /** Returns an immutable copy of the entries from {@code firstIndex} through {@code lastIndex}. */
-  List<LogEntry> copyEntries(long firstIndex, long lastIndex) {
+  public List<LogEntry> copyEntries(long firstIndex, long lastIndex) {
     return List.copyOf(entries.subList(getPosition(firstIndex), getPosition(lastIndex + 1)));
+  }
+
+  /** Returns the entries from {@code firstIndex} on, as a view that any change invalidates. */
+  public List<LogEntry> viewEntries(long firstIndex) {
+    return entries.subList(getPosition(firstIndex), entries.size());
   }
 
   /**
    * Returns the size of the retained entries after {@code afterIndex} through {@code lastIndex}.
    */
-  long countBytes(long afterIndex, long lastIndex) {
+  public long countBytes(long afterIndex, long lastIndex) {
     return Math.max(0, getByteTotal(lastIndex) - getByteTotal(afterIndex));
   }
 
-  void addEntry(LogEntry entry) {
+  public void addEntry(LogEntry entry) {
     if (entry.index() != getLastIndex() + 1) {
       throw new IllegalStateException(
           "cannot append entry " + entry.index() + " after " + getLastIndex());
@@ -52,19 +57,19 @@ final class EntryBuffer {
     entries.add(entry);
   }
 
-  void removeEntriesAfter(long lastIndex) {
+  public void removeEntriesAfter(long lastIndex) {
     entries.subList(getPosition(lastIndex + 1), entries.size()).clear();
     byteTotals.subList(entries.size() + 1, byteTotals.size()).clear();
   }
 
-  void removeEntriesThrough(long index) {
+  public void removeEntriesThrough(long index) {
     baseTerm = getTerm(index);
     entries.subList(0, getPosition(index + 1)).clear();
     byteTotals.subList(0, getPosition(index + 1)).clear();
     baseIndex = index;
   }
 
-  void resetEntries(long newBaseIndex, long newBaseTerm) {
+  public void resetEntries(long newBaseIndex, long newBaseTerm) {
     removeEntriesAfter(baseIndex);
     baseIndex = newBaseIndex;
     baseTerm = newBaseTerm;
