@@ -15,34 +15,25 @@ import java.util.function.BooleanSupplier;
 /**
  * Requires a voter change that an idle cluster without faults has left incomplete. The next write
  * could complete it, so the end of the run would not show the stall.
+ *
+ * <p>A cluster is idle if no client has an operation to send. What its nodes exchange meanwhile is
+ * the library's choice, and does not count.
  */
 public final class IdleVoterChangeCheck {
-  private static final int IDLE_ELECTION_TIMEOUTS = 4;
-
   private final RunContext context;
   private final Cluster cluster;
-  private final RunStatistics statistics;
+  private final Clients clients;
   private final LivenessCheck liveness;
   private final FaultMonitor faults;
-  private long activeEventCount = -1;
-  private long lastActivityMicros;
 
   /** Must be created before the change is first requested. */
   public IdleVoterChangeCheck(
       RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
     this.context = context;
     this.cluster = cluster;
-    statistics = recorder.getStatistics();
+    this.clients = clients;
     liveness = new LivenessCheck(context, cluster, clients, recorder);
     faults = new FaultMonitor(context, cluster);
-  }
-
-  /** Records the current time if any event but a heartbeat or a timer followed the last call. */
-  public void sampleActivity() {
-    if (statistics.getActiveEventCount() != activeEventCount) {
-      activeEventCount = statistics.getActiveEventCount();
-      lastActivityMicros = context.queue().getNowMicros();
-    }
   }
 
   /**
@@ -50,10 +41,9 @@ public final class IdleVoterChangeCheck {
    * a fault occurs. Otherwise it does not affect the run.
    */
   public void requireCompletion(BooleanSupplier completed, Runnable request) {
-    sampleActivity();
     if (completed.getAsBoolean()
         || !context.target().getTarget().getCapabilities().contains(Capability.STEADY_STATE)
-        || !isIdle()
+        || !clients.isIdle()
         || !isFaultFree()) {
       return;
     }
@@ -69,18 +59,11 @@ public final class IdleVoterChangeCheck {
     cluster.setSettling(false);
   }
 
-  /** An injected pause or stall must not explain the lack of activity. */
-  private boolean isIdle() {
-    return context.queue().getNowMicros() - lastActivityMicros
-        > context.getElectionTimeouts(IDLE_ELECTION_TIMEOUTS)
-            + context.getMicros(EnvironmentSettings.DISK_STALL)
-            + liveness.bounds.getBlockedMicros();
-  }
-
   /** A node that lost its disk may wait for a write before it counts in a quorum. */
   private boolean isFaultFree() {
     List<ClusterNode> nodes = cluster.selectNodes(Nodes.ALL);
     return faults.isFaultFree()
+        && !liveness.isAnyNodeBlocked()
         && cluster.getLeader() != null
         && nodes.stream()
             .allMatch(

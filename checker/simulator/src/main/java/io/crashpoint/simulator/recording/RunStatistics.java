@@ -293,11 +293,6 @@ public final class RunStatistics {
     work = runWork;
   }
 
-  /** Returns the number of events other than heartbeats and timers. */
-  public long getActiveEventCount() {
-    return eventCount - idleEventCount;
-  }
-
   public int countSavedVoters() {
     return Long.bitCount(validator.getSavedConfiguration().voters());
   }

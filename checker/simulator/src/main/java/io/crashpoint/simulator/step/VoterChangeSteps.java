@@ -129,10 +129,7 @@ final class VoterChangeSteps {
     context
         .queue()
         .repeatUntil(
-            () -> {
-              idleCheck.sampleActivity();
-              requestChange(voters);
-            },
+            () -> requestChange(voters),
             context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
             () -> reached.getAsBoolean() || (appendOnly && cluster.getLeader() == null),
             appendOnly

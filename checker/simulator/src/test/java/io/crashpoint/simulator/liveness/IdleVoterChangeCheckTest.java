@@ -1,5 +1,8 @@
 package io.crashpoint.simulator.liveness;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.trace.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.simulator.RunOutcome;
@@ -20,6 +23,25 @@ class IdleVoterChangeCheckTest {
         .isEqualTo("the requested voter change did not commit in an idle cluster");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"HEARTBEAT", "APPEND_RESPONSE", "OTHER"})
+  void ignoredChangeIsAViolationWhateverAnIdleNodeSends(Message.Kind kind) {
+    Message message = new Message(kind, 1, 0, 0, false);
+    FakeTarget target =
+        new FakeTarget(
+            environment -> sendPeriodically(environment, message), Capability.STEADY_STATE);
+
+    assertThat(runVoterChange("{write: 1}", target).failureSite())
+        .isEqualTo("the requested voter change did not commit in an idle cluster");
+  }
+
+  private static void sendPeriodically(NodeEnvironment environment, Message message) {
+    if (environment.getNodeId() == 0) {
+      environment.sendMessage(1, "", message);
+      environment.getProtocolExecutor().schedule(() -> sendPeriodically(environment, message), 50);
+    }
+  }
+
   @Test
   void changeIsNotRequiredWithoutTheCapability() {
     assertThat(runVoterChange("{write: 1}").violation()).isNull();
@@ -27,15 +49,19 @@ class IdleVoterChangeCheckTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"{isolate: B}", "{block: {from: B, to: A}}", "{pause: {nodes: A, duration: 9s}}"})
+      strings = {"{isolate: B}", "{block: {from: B, to: A}}", "{pause: {nodes: A, duration: 10m}}"})
   void changeIsNotRequiredDuringAFault(String faultStep) {
     assertThat(runVoterChange("{write: 1}, " + faultStep, Capability.STEADY_STATE).violation())
         .isNull();
   }
 
   private static RunOutcome runVoterChange(String precedingSteps, Capability... capabilities) {
+    return runVoterChange(precedingSteps, new FakeTarget(environment -> {}, capabilities));
+  }
+
+  private static RunOutcome runVoterChange(String precedingSteps, FakeTarget target) {
     return Simulation.runScenario(
-        FakeRuns.TARGET.withTarget(new FakeTarget(environment -> {}, capabilities)),
+        FakeRuns.TARGET.withTarget(target),
         FakeRuns.createScenario("steps: [" + precedingSteps + ", {change_voters: [A, B]}]"),
         RunListener.NONE);
   }
