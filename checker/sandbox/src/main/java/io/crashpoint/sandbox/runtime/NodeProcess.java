@@ -14,5 +14,8 @@ public interface NodeProcess {
   /** Notes that the running thread records an event, and so is not in a busy loop. */
   void noteProgress();
 
+  /** Returns whether the running thread is in the static initializer of an isolated class. */
+  boolean isInitializingClass();
+
   JdkGlobals getGlobals();
 }

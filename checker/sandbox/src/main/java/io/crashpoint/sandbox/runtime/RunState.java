@@ -3,6 +3,7 @@ package io.crashpoint.sandbox.runtime;
 import io.crashpoint.trace.Digests;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ public final class RunState {
   private final Map<Class<?>, Object> singletons = new HashMap<>();
   private long temporaryNameCount;
   private long offeredHashSeed;
+  private @Nullable String deniedAccess;
   long hashSalt;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
@@ -87,6 +89,15 @@ public final class RunState {
     long hashSeed = offeredHashSeed;
     offeredHashSeed = 0;
     return hashSeed;
+  }
+
+  void recordDeniedAccess(String description) {
+    deniedAccess = Objects.requireNonNullElse(deniedAccess, description);
+  }
+
+  /** Describes the first denied access to a JDK package that the target caught; null if none. */
+  public @Nullable String getDeniedAccess() {
+    return deniedAccess;
   }
 
   boolean isStaticInitializer() {

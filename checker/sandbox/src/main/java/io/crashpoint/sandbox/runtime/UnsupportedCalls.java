@@ -26,7 +26,9 @@ public final class UnsupportedCalls {
   private static final Pattern SUBSTITUTE_PREFIXES =
       Pattern.compile("simulated[./](?=java[./])|io\\.crashpoint\\.sandbox\\.\\w+\\.Simulated");
   private static final Pattern CLOSED_PACKAGE =
-      Pattern.compile("Unable to make (.+) accessible: .*\"(?:opens|exports) ([\\w.]+)\"");
+      Pattern.compile(
+          "(?:Unable to make|cannot access) (.+?)(?: accessible:| because) module \\S+ does not"
+              + " \"?(?:opens|exports?) ([\\w.]+)");
   private static final Pattern FAILED_CAST =
       Pattern.compile("(?:class|Cannot cast) (\\S+) (?:cannot be cast to class|to) (\\S+)");
 
@@ -84,6 +86,33 @@ public final class UnsupportedCalls {
     if (isUnsupported(exception, Sandbox::findTargetLoader)) {
       throw Escapes.blockEscape(describeCall(exception));
     }
+    recordDeniedAccess(exception);
+  }
+
+  /** A static initializer tries such accesses to find out what the JVM supports. */
+  private static void recordDeniedAccess(Throwable exception) {
+    String deniedAccess = describeDeniedAccess(exception);
+    if (deniedAccess != null) {
+      Sandbox sandbox = Sandbox.getCurrent();
+      NodeProcess process = sandbox.getProcess();
+      if (process == null || !process.isInitializingClass()) {
+        sandbox.getRunState().recordDeniedAccess(deniedAccess);
+      }
+    }
+  }
+
+  /** Returns null unless the module system threw {@code exception} for a package of the JDK. */
+  private static @Nullable String describeDeniedAccess(Throwable exception) {
+    if (!(exception instanceof InaccessibleObjectException
+        || exception instanceof IllegalAccessError
+        || exception instanceof IllegalAccessException)) {
+      return null;
+    }
+    Matcher closedPackage = CLOSED_PACKAGE.matcher(String.valueOf(exception.getMessage()));
+    return closedPackage.find()
+        ? "access to %s; add %s to openPackages in the adapter's interception.properties"
+            .formatted(closedPackage.group(1), closedPackage.group(2))
+        : null;
   }
 
   /**
@@ -91,12 +120,9 @@ public final class UnsupportedCalls {
    * failed with it, so a failed reflective lookup was no test for an optional feature.
    */
   public static @Nullable String findEscape(Throwable exception, ClassLoader loader) {
-    if (exception instanceof InaccessibleObjectException) {
-      Matcher closedPackage = CLOSED_PACKAGE.matcher(String.valueOf(exception.getMessage()));
-      if (closedPackage.find()) {
-        return "reflection on %s; add %s to openPackages in the adapter's interception.properties"
-            .formatted(closedPackage.group(1), closedPackage.group(2));
-      }
+    String deniedAccess = describeDeniedAccess(exception);
+    if (deniedAccess != null) {
+      return deniedAccess;
     }
     if (exception instanceof LinkageError
         && String.valueOf(exception.getMessage()).contains("loaded in another classloader")) {

@@ -48,7 +48,15 @@ final class LoopMeter {
     hasPolled = true;
   }
 
-  boolean isSliceExhausted() {
+  /** A callback of a bulk operation advances, although its own code does not show that. */
+  boolean shouldSuspend(boolean isAdvancing) {
+    if (!isAdvancing && isSliceExhausted() && BulkOperations.isInCallback()) {
+      addIterations(0, 0, true);
+    }
+    return isSliceExhausted();
+  }
+
+  private boolean isSliceExhausted() {
     return sliceCost > COST_PER_SLICE && !isSlowerThanProcessor();
   }
 

@@ -112,7 +112,7 @@ public final class ThreadScheduler implements NodeProcess {
     return staticFields;
   }
 
-  /** Returns whether the running thread is in the static initializer of an isolated class. */
+  @Override
   public boolean isInitializingClass() {
     return staticFields.isInitializing(current);
   }
@@ -435,11 +435,8 @@ public final class ThreadScheduler implements NodeProcess {
     LoopMeter meter = current.loopMeter;
     meter.addIterations(iterations, iterationCost, isAdvancing);
     boolean isSimulated = mode == ThreadMode.SIMULATED;
-    if (isSimulated && !isAdvancing && meter.isSliceExhausted() && BulkOperations.isInCallback()) {
-      meter.addIterations(0, 0, true);
-    }
     if (isSimulated
-        ? meter.isSliceExhausted()
+        ? meter.shouldSuspend(isAdvancing)
         : meter.getCostSinceSuspension() > TASK_COST_PER_SLICE) {
       yieldProcessor();
     }

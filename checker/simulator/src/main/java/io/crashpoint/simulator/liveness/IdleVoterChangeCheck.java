@@ -1,11 +1,9 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.recording.Recorder;
-import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;

@@ -403,11 +403,14 @@ public final class LivenessCheck {
 
   /** Ends the incarnation of {@code stalledNode}, or else of the first node, as stalled. */
   void failNode(@Nullable ClusterNode stalledNode, String problem, String detail) {
-    failNode(stalledNode, problem, detail, "");
+    failNode(stalledNode, problem, detail, false);
   }
 
   private void failNode(
-      @Nullable ClusterNode stalledNode, String problem, String detail, String protocolMechanism) {
+      @Nullable ClusterNode stalledNode,
+      String problem,
+      String detail,
+      boolean replicationStalled) {
     if (cluster.getNetwork().hasSlowTransmissionSince(getWindowStartMicros())) {
       lastingStall = true;
       recorder
@@ -431,6 +434,15 @@ public final class LivenessCheck {
     cluster.getNodes().forEach(peer -> peer.withIncarnation(peers::add));
     StallDiagnosis diagnosis =
         new StallDiagnosis(new FailureCause(problem + detail, problem), getWindowStartMicros());
+    if (replicationStalled) {
+      cluster.getNodes().stream()
+          .filter(peer -> peer.getLeaderTerm() == 0)
+          .forEach(follower -> follower.withIncarnation(diagnosis::ignoreOutlivedExceptions));
+    }
+    String protocolMechanism =
+        replicationStalled
+            ? ReplicationDiagnosis.describeStall(cluster, validator, node, getWindowStartMicros())
+            : "";
     if (node.isRunning() || !node.hasInjectedError()) {
       node.failIncarnation(
           Event.FailureKind.STALLED,
@@ -440,12 +452,7 @@ public final class LivenessCheck {
 
   /** Like {@link #failNode}, for a {@code problem} that any stage of the protocol may cause. */
   void failReplication(@Nullable ClusterNode stalledNode, String problem, String detail) {
-    ClusterNode node = Objects.requireNonNullElse(stalledNode, cluster.getNode(0));
-    failNode(
-        node,
-        problem,
-        detail,
-        ReplicationDiagnosis.describeStall(cluster, validator, node, getWindowStartMicros()));
+    failNode(stalledNode, problem, detail, true);
   }
 
   /** Returns the middle of the last wait. What follows it repeats, and is no effect of a fault. */

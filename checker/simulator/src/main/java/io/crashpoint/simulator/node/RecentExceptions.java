@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.simulator.run.RunContext;
 import java.io.EOFException;
@@ -8,10 +9,12 @@ import java.io.InterruptedIOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -32,7 +35,19 @@ final class RecentExceptions {
   private static final Pattern PLATFORM_CLASSES =
       Pattern.compile("(java|jdk|sun|simulated|io\\.crashpoint\\.(disk|sandbox))\\..*");
 
-  private record CaughtException(Throwable exception, long timeMicros) {}
+  private static final Pattern POOL_CLASSES =
+      Pattern.compile(".*\\.concurrent\\.(ThreadPoolExecutor|ForkJoinPool)");
+
+  private record CaughtException(
+      Throwable exception, long timeMicros, @Nullable ScheduledThread thread) {
+    /** The worker of a pool outlives its task, and ends when it is idle. */
+    boolean hasEndedThread() {
+      return thread != null
+          && thread.hasEnded()
+          && Arrays.stream(exception.getStackTrace())
+              .noneMatch(frame -> POOL_CLASSES.matcher(frame.getClassName()).matches());
+    }
+  }
 
   private final RunContext context;
 
@@ -43,7 +58,10 @@ final class RecentExceptions {
   private long progressMicros;
 
   /** The first unchecked exceptions since the node last applied a command. */
-  private final List<Throwable> fatalCandidates = new ArrayList<>();
+  private final List<CaughtException> fatalCandidates = new ArrayList<>();
+
+  /** The latest exceptions that an apply has followed. */
+  private final ArrayDeque<Throwable> outlived = new ArrayDeque<>();
 
   RecentExceptions(RunContext context) {
     this.context = context;
@@ -54,13 +72,19 @@ final class RecentExceptions {
     if ((!caught.isEmpty() && caught.getFirst().exception() == exception) || isPlatformProbe()) {
       return;
     }
-    caught.addFirst(new CaughtException(exception, context.queue().getNowMicros()));
+    ThreadScheduler threads = ThreadScheduler.findCurrent();
+    CaughtException entry =
+        new CaughtException(
+            exception,
+            context.queue().getNowMicros(),
+            threads == null ? null : threads.getCurrentThread());
+    caught.addFirst(entry);
     if (caught.size() > MAX_EXCEPTION_COUNT) {
       caught.removeLast();
     }
     if (fatalCandidates.size() < MAX_EXCEPTION_COUNT
         && isUnchecked(FailureClassifier.findRootCause(exception))) {
-      fatalCandidates.add(exception);
+      fatalCandidates.add(entry);
     }
   }
 
@@ -73,11 +97,18 @@ final class RecentExceptions {
   /** A start that succeeds has dealt with its exceptions. */
   void clearCaught() {
     caught.clear();
+    fatalCandidates.clear();
     recordProgress();
   }
 
   /** Records an apply or the end of a recovery. No exception before it was fatal. */
   void recordProgress() {
+    for (CaughtException entry : fatalCandidates) {
+      outlived.addFirst(entry.exception());
+      if (outlived.size() > MAX_EXCEPTION_COUNT) {
+        outlived.removeLast();
+      }
+    }
     fatalCandidates.clear();
     progressMicros = context.queue().getNowMicros();
   }
@@ -104,19 +135,31 @@ final class RecentExceptions {
             .orElse(failure);
   }
 
-  /** Returns the library's first unchecked exception since the node last applied a command. */
-  Optional<FailureCause> findFatal() {
+  /**
+   * Returns the library's first unchecked exception since the node last applied a command, of a
+   * thread that has ended since. A thread that continued has dealt with its exception.
+   */
+  Optional<FailureCause> findFatal(Set<String> harmlessSites) {
     return fatalCandidates.stream()
-        .map(exception -> FailureClassifier.describeException(exception, context.target()))
-        .filter(this::isThrownByLibrary)
+        .filter(CaughtException::hasEndedThread)
+        .map(entry -> FailureClassifier.describeException(entry.exception(), context.target()))
+        .filter(cause -> isThrownByLibrary(cause) && !harmlessSites.contains(cause.site()))
         .findFirst();
+  }
+
+  /** Returns the {@link FailureCause#site} of the latest exceptions that an apply has followed. */
+  Stream<String> streamOutlivedSites() {
+    return outlived.stream()
+        .map(exception -> FailureClassifier.describeException(exception, context.target()).site());
   }
 
   /**
    * Returns the newest exception of the site that has thrown most often since {@code startMicros}.
    */
-  Optional<FailureCause> findMostFrequent(long startMicros, Predicate<Throwable> filter) {
+  Optional<FailureCause> findMostFrequent(
+      long startMicros, Predicate<Throwable> filter, Set<String> harmlessSites) {
     return streamCaught(startMicros, filter)
+        .filter(cause -> !harmlessSites.contains(cause.site()))
         .collect(Collectors.groupingBy(FailureCause::site, TreeMap::new, Collectors.toList()))
         .values()
         .stream()

@@ -2,8 +2,10 @@ package io.crashpoint.simulator.node;
 
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -11,11 +13,17 @@ import java.util.function.Predicate;
 public final class StallDiagnosis {
   private final FailureCause stall;
   private final long startMicros;
+  private final Set<String> harmlessSites = new HashSet<>();
 
   /** What waits since {@code startMicros}, or happens after it, counts as lasting. */
   public StallDiagnosis(FailureCause stall, long startMicros) {
     this.stall = stall;
     this.startMicros = startMicros;
+  }
+
+  /** For a stall of replication: no exception is its cause that {@code follower} has outlived. */
+  public void ignoreOutlivedExceptions(Incarnation follower) {
+    follower.getExceptions().streamOutlivedSites().forEach(harmlessSites::add);
   }
 
   /**
@@ -30,7 +38,7 @@ public final class StallDiagnosis {
         .or(
             () ->
                 node.getExceptions()
-                    .findFatal()
+                    .findFatal(harmlessSites)
                     .map(cause -> stall.addMechanism("it threw ", cause)))
         .or(
             () ->
@@ -67,7 +75,7 @@ public final class StallDiagnosis {
   private Optional<FailureCause> findRepeated(
       Incarnation node, Predicate<Throwable> filter, String prefix) {
     return node.getExceptions()
-        .findMostFrequent(startMicros, filter)
+        .findMostFrequent(startMicros, filter, harmlessSites)
         .map(cause -> stall.addMechanism(prefix + "it still throws ", cause));
   }
 

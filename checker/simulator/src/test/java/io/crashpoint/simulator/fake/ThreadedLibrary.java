@@ -117,6 +117,28 @@ public final class ThreadedLibrary {
     startThread("retry", () -> retryAppend(2));
   }
 
+  /** The thread goes on after its exception. */
+  public static void retryOnceAndIdle(Path directory, Consumer<Object> log) {
+    startThread(
+        "retry",
+        () -> {
+          Thread.sleep(1000);
+          retryAppend(1);
+          Thread.sleep(Long.MAX_VALUE);
+        });
+  }
+
+  /** Without {@code --add-opens}, the JVM denies this access. */
+  public static void catchDeniedAccess(Path directory, Consumer<Object> log) {
+    try {
+      Class.forName("sun.nio.ch.DirectBuffer")
+          .getMethod("attachment")
+          .invoke(java.nio.ByteBuffer.allocateDirect(1));
+    } catch (ReflectiveOperationException exception) {
+      log.accept("denied");
+    }
+  }
+
   private static void retryAppend(int attemptCount) throws InterruptedException {
     for (int attempt = 0; attempt < attemptCount; attempt++) {
       try {

@@ -1,8 +1,5 @@
 package io.crashpoint.simulator.liveness;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import io.crashpoint.target.NodeEnvironment;
-import io.crashpoint.trace.Message;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.simulator.RunOutcome;
@@ -11,8 +8,11 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.trace.Message;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fake library ignores every request for a voter change. */

@@ -70,6 +70,16 @@ class FailureClassifierTest {
   }
 
   @Test
+  void linkToAClosedPackageIsAnErrorThatNamesItsRemedy() {
+    Error failure =
+        new IllegalAccessError(
+            "class app.Log (in unnamed module @0x1b6d3586) cannot access class sun.nio.ch.DirectBuffer (in module java.base) because module java.base does not export sun.nio.ch to unnamed module @0x1b6d3586");
+
+    assertThatThrownBy(() -> reportFailure(failure))
+        .hasMessageContainingAll("sun.nio.ch.DirectBuffer", "add sun.nio.ch to openPackages");
+  }
+
+  @Test
   void messageNamesTheClassesOfTheJdk() {
     Exception failure =
         new NullPointerException("Cannot invoke \"simulated.java.util.concurrent.Future.get()\"");

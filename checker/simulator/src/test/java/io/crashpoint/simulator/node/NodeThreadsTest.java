@@ -13,6 +13,7 @@ import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.ThreadedLibrary;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.Capability;
+import io.crashpoint.trace.Event;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ class NodeThreadsTest {
   private final List<Object> log = new ArrayList<>();
   private Consumer<Object> logger = log::add;
   private Runnable afterProgram = () -> {};
+  private long stepDownMillis;
   private final StringBuilder consoleText = new StringBuilder();
 
   @Test
@@ -263,6 +265,35 @@ class NodeThreadsTest {
   }
 
   @Test
+  void stallOfReplicationNamesNoExceptionThatAFollowerOutlived() {
+    String steps = "steps: [{wait: 2s}, {write: 1}, {wait: 5s}]";
+    stepDownMillis = 4_000;
+    assertThat(runProgram(SIMULATED, "retryForever", steps).failureSite())
+        .isEqualTo("the cluster saved no write: no node with the newest log campaigns");
+    assertThat(runProgram(SIMULATED, "retryForever", "steps: [{wait: 7s}]").failureSite())
+        .endsWith("retryAppend");
+  }
+
+  @Test
+  void stallNamesNoExceptionAfterWhichItsThreadContinued() {
+    RunOutcome outcome =
+        runProgram(SIMULATED, "retryOnceAndIdle", "steps: [settle]", Capability.LINEARIZABLE_READS);
+    assertThat(outcome.failureSite()).isEqualTo("the cluster answered no read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "executors", "simulated"})
+  void stallAfterACaughtDeniedAccessIsAnErrorThatNamesOpenPackages(String mode) {
+    LoadedTarget target = loadTarget("threads=" + mode);
+    assertThat(runProgram(target, "catchDeniedAccess", WAIT).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(log).containsExactly("denied");
+
+    assertThatThrownBy(
+            () -> runProgram(target, "catchDeniedAccess", WAIT, Capability.LINEARIZABLE_READS))
+        .hasMessageContaining("add sun.nio.ch to openPackages");
+  }
+
+  @Test
   void linkageErrorOfTheAdapterEndsTheRunAlthoughTheLibraryCatchesIt() {
     Error error = new NoSuchMethodError("saveDigest");
     error.setStackTrace(
@@ -329,6 +360,13 @@ class NodeThreadsTest {
                 log.add(exception.getCause());
               }
               afterProgram.run();
+              if (stepDownMillis > 0) {
+                environment
+                    .getProtocolExecutor()
+                    .schedule(
+                        () -> environment.getObserver().reportClaim(new Event.SteppedDown()),
+                        stepDownMillis);
+              }
             },
             capabilities);
     return Simulation.runScenario(
