@@ -36,6 +36,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -179,6 +180,7 @@ class SearchLimitsIT {
         List.of(),
         "",
         0,
+        Set.of(),
         CrashPointCounts.ZERO,
         new long[] {feature.toKey()},
         List.of(),

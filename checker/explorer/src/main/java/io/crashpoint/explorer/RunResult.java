@@ -2,12 +2,14 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.finding.RunFinding;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     before
  * @param message the cause of an inconclusive or error verdict
  * @param situations the {@link Situation#getBit} of each situation reached
+ * @param preconditions those of the checks that the run reached
  * @param probedKeys the {@link Feature#toKey} of each feature that it added
  * @param recovery set only in a sweep
  */
@@ -35,6 +38,7 @@ public record RunResult(
     List<RunFinding> findings,
     String message,
     long situations,
+    Set<Precondition> preconditions,
     CrashPointCounts crashPoints,
     long[] probedKeys,
     List<CorpusCandidate> corpusCandidates,
@@ -59,6 +63,7 @@ public record RunResult(
         List.of(),
         ExceptionText.sanitizeText(message),
         0,
+        Set.of(),
         CrashPointCounts.ZERO,
         new long[0],
         List.of(),

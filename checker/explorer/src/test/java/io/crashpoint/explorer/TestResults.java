@@ -15,6 +15,7 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Builds campaigns and results for tests that execute no run. */
@@ -67,6 +68,7 @@ public final class TestResults {
         List.of(),
         "",
         -1L,
+        Set.of(),
         CrashPointCounts.ZERO,
         features.stream().mapToLong(Feature::toKey).toArray(),
         candidates,
@@ -94,6 +96,7 @@ public final class TestResults {
         List.of(),
         "",
         -1L,
+        Set.of(),
         CrashPointCounts.ZERO,
         new long[0],
         List.of(),

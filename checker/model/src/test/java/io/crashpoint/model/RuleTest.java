@@ -2,9 +2,18 @@ package io.crashpoint.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +69,42 @@ class RuleTest {
   void acceptsTheGoodTraceWithoutAnOrderAndCrashRecords(RuleCase testCase) {
     Script script = testCase.trace().apply(false);
     assertThat(script.validateByNode(script.listWithoutCrashRecords()).violations()).isEmpty();
+  }
+
+  /** A sub-case that a correct library cannot cover would always be reported as not covered. */
+  @Test
+  void legalTracesReachThePreconditionOfEveryTestedSubCase() {
+    TraceValidator recovering = createValidator();
+    recovering.accept(0, 1, 0, new Event.Started(Event.DiskOrigin.RETAINED));
+    recovering.accept(0, 1, 1, new Event.ClientCalled(1, 0));
+    Set<Precondition> reached = EnumSet.copyOf(recovering.getPreconditions());
+    listCases()
+        .forEach(
+            testCase ->
+                reached.addAll(testCase.trace().apply(false).validateInOrder().getPreconditions()));
+
+    assertThat(listCases().map(RuleTest::findSubCase).map(SubCase::getPrecondition).distinct())
+        .filteredOn(precondition -> precondition.getSimulatorRule() == null)
+        .isSubsetOf(reached);
+  }
+
+  private static SubCase findSubCase(RuleCase testCase) {
+    return Arrays.stream(SubCase.values())
+        .filter(
+            subCase ->
+                subCase.getRule() == testCase.rule() && subCase.getId().equals(testCase.cause()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  @Test
+  void emptyTraceReachesNoPrecondition() {
+    assertThat(createValidator().getPreconditions()).isEmpty();
+  }
+
+  private static TraceValidator createValidator() {
+    return new TraceValidator(
+        ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b111, 0, 0), true);
   }
 
   @Test

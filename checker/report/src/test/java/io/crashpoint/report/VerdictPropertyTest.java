@@ -214,6 +214,7 @@ class VerdictPropertyTest {
         findings,
         "",
         -1L,
+        Set.of(),
         CrashPointCounts.ZERO,
         new long[0],
         List.of(),

@@ -4,6 +4,7 @@ import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ImpliedSituations;
 import io.crashpoint.scenario.config.Situation;
@@ -44,6 +45,7 @@ public final class CampaignTotals {
   private final RunSample runSample = new RunSample();
   private final long[] verdictCounts = new long[Verdict.values().length];
   private final long[] situationCounts = new long[Situation.values().length];
+  private final long[] preconditionCounts = new long[Precondition.values().length];
   private final Map<Integer, Long> profileRunCounts = new TreeMap<>();
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final SweepTotals sweep = new SweepTotals();
@@ -78,6 +80,7 @@ public final class CampaignTotals {
     for (int index = 0; index < situationCounts.length; index++) {
       situationCounts[index] += result.situations() >>> index & 1;
     }
+    result.preconditions().forEach(precondition -> preconditionCounts[precondition.ordinal()]++);
     if (result.violation() == null && result.verdict() != Verdict.PASS) {
       addUndecidedRuns(
           List.of(
@@ -114,6 +117,8 @@ public final class CampaignTotals {
     crashPoints = crashPoints.addCounts(task.crashPoints);
     Arrays.setAll(verdictCounts, index -> verdictCounts[index] + task.verdictCounts[index]);
     Arrays.setAll(situationCounts, index -> situationCounts[index] + task.situationCounts[index]);
+    Arrays.setAll(
+        preconditionCounts, index -> preconditionCounts[index] + task.preconditionCounts[index]);
     task.profileRunCounts.forEach(
         (index, count) -> profileRunCounts.merge(index, count, Long::sum));
     deferredViolations.addViolations(task.deferredViolations);
@@ -263,6 +268,11 @@ public final class CampaignTotals {
   /** Returns the number of runs that reached {@code situation}. */
   public long getReachCount(Situation situation) {
     return situationCounts[situation.ordinal()];
+  }
+
+  /** Returns the number of runs that reached {@code precondition}. */
+  public long getPreconditionCount(Precondition precondition) {
+    return preconditionCounts[precondition.ordinal()];
   }
 
   public long getProfileRunCount(int profileIndex) {

@@ -2,7 +2,8 @@ package io.crashpoint.model.outcome;
 
 import static io.crashpoint.model.rules.StateMachineRules.formatState;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.SnapshotRules;
 import io.crashpoint.model.rules.StateMachineRules;
 import io.crashpoint.model.state.Comparison;
@@ -29,6 +30,7 @@ final class ApplyRules {
   }
 
   void checkApplied(NodeState node, Event.Applied event) {
+    model.recordPrecondition(Precondition.APPLY);
     long previousIndex = node.apply.index;
     node.apply.index = event.index();
     node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
@@ -57,10 +59,9 @@ final class ApplyRules {
     long index = event.index();
     String applied = "applied a command at index " + index + " after index " + previousIndex;
     if (index <= previousIndex) {
-      return new Defect(Rule.WRONG_APPLY, "command-repeated", applied);
+      return new Defect(SubCase.COMMAND_REPEATED, applied);
     } else if (!history.proposedCommands.contains(event.commandHash())) {
-      return new Defect(
-          Rule.WRONG_APPLY, "command-never-proposed", applied + " that no client proposed");
+      return new Defect(SubCase.COMMAND_NEVER_PROPOSED, applied + " that no client proposed");
     }
     Map.Entry<Long, Long> acknowledged = history.acknowledgedCommands.higherEntry(previousIndex);
     if (acknowledged != null
@@ -68,33 +69,30 @@ final class ApplyRules {
             || (acknowledged.getKey() == index
                 && acknowledged.getValue() != event.commandHash()))) {
       return new Defect(
-          Rule.SAVED_ENTRY_LOST,
-          "acknowledged-write-missing",
+          SubCase.ACKNOWLEDGED_WRITE_MISSING,
           applied + ", without the write that was acknowledged at index " + acknowledged.getKey());
     }
     Long savedHash = history.findCommandHash(index);
     if ((savedHash != null && savedHash != event.commandHash())
         || history.configurations.containsKey(index)) {
       return new Defect(
-          Rule.WRONG_APPLY, "wrong-command", applied + ", where another entry was applied before");
+          SubCase.WRONG_COMMAND, applied + ", where another entry was applied before");
     }
     return history.isExtendedBy(event)
         ? null
         : new Defect(
-            Rule.WRONG_APPLY,
-            "command-skipped",
-            applied + ", without a command that was applied before");
+            SubCase.COMMAND_SKIPPED, applied + ", without a command that was applied before");
   }
 
   void checkConfiguration(NodeState node, Event.ConfigurationApplied event) {
     Configuration actual = event.configuration();
     Configuration saved = history.configurations.putIfAbsent(event.index(), actual);
+    model.recordPrecondition(Precondition.APPLIED_CONFIGURATION, saved != null);
     if (saved != null && !saved.equals(actual)) {
       model.rejectEvent(
           node,
           new Defect(
-              Rule.WRONG_VOTERS,
-              "applied-configuration-differs",
+              SubCase.APPLIED_CONFIGURATION_DIFFERS,
               "applied the voters %s at index %s, where %s were applied before"
                   .formatted(actual, event.index(), saved)),
           Comparison.UNKNOWN,
@@ -104,8 +102,7 @@ final class ApplyRules {
     if (savedHash != null && savedHash != 0) {
       model.rejectEvent(
           node,
-          Rule.SAVED_ENTRY_LOST,
-          "configuration-replaces-command",
+          SubCase.CONFIGURATION_REPLACES_COMMAND,
           "applied a configuration at index " + event.index() + ", where a command is saved");
     }
     history.raiseSavedIndex(event.index());
@@ -116,11 +113,11 @@ final class ApplyRules {
   /** A library may acknowledge a write before any node applies it. */
   void checkWrite(NodeState node, Event.WriteAcknowledged write) {
     Long savedHash = history.findCommandHash(write.index());
+    model.recordPrecondition(Precondition.WRITE_REPLY);
     if (savedHash != null && savedHash != write.commandHash()) {
       model.rejectEvent(
           node,
-          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
-          "other-entry-saved",
+          SubCase.OTHER_ENTRY_SAVED,
           "acknowledged a write at index " + write.index() + ", where another entry is saved");
     }
     history.acknowledgedCommands.put(write.index(), write.commandHash());
@@ -130,13 +127,13 @@ final class ApplyRules {
 
   void checkSaved(NodeState node, long snapshotIndex) {
     StateDigest expected = history.getState(snapshotIndex);
-    if (!SnapshotRules.isCaptureOptional(model, node, expected)
-        && !node.apply.captures.contains(expected)) {
+    boolean captureRequired = !SnapshotRules.isCaptureOptional(model, node, expected);
+    model.recordPrecondition(Precondition.SNAPSHOT_CONTENT, captureRequired);
+    if (captureRequired && !node.apply.captures.contains(expected)) {
       model.rejectEvent(
           node,
           new Defect(
-              Rule.WRONG_SNAPSHOT_DATA,
-              "index-disagrees-with-content",
+              SubCase.INDEX_DISAGREES_WITH_CONTENT,
               "saved a snapshot at index "
                   + snapshotIndex
                   + " without capturing the state at that index"),
@@ -155,6 +152,7 @@ final class ApplyRules {
       return;
     }
     node.configuration = history.getConfiguration(state.lastCommandIndex()).getValue();
+    model.recordPrecondition(Precondition.RESTORE);
     if (!history.isSaved(state)) {
       model.rejectEvent(
           node,

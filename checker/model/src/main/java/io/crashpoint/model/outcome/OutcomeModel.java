@@ -4,10 +4,13 @@ import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.claim.Acknowledgement;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.ClientRules;
 import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
+import io.crashpoint.model.rules.RecoveryRules;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
@@ -61,10 +64,10 @@ public final class OutcomeModel {
       history.proposedCommands.add(call.commandHash());
       ClientRules.recordCall(model, node, call);
     } else if (event instanceof Event.WriteAcknowledged write) {
-      LifecycleRules.requireRecovered(model, node, "served");
+      LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
       applyRules.checkWrite(node, write);
     } else if (event instanceof Event.ReadAnswered read) {
-      LifecycleRules.requireRecovered(model, node, "served");
+      LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
       ClientRules.checkRead(model, node, read, history.isSaved(read.state()));
     } else if (event instanceof Event.ClientFailed failed) {
       node.apply.readBounds.remove(failed.callId());
@@ -98,7 +101,8 @@ public final class OutcomeModel {
       checkElection(node, leader.term());
     } else if (event instanceof Event.VoterChangeAcknowledged change
         && level.includes(ClaimLevel.VOTERS)) {
-      LifecycleRules.requireRecovered(model, node, "served");
+      LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
+      model.recordPrecondition(Precondition.VOTER_CHANGE_REPLY);
       acknowledgedChanges.add(
           new VoterChange(
               node.id, node.apply.acknowledgedChangeIndex, change.configuration().voters()));
@@ -111,7 +115,7 @@ public final class OutcomeModel {
   }
 
   private void checkElection(NodeState node, long term) {
-    LifecycleRules.requireRecovered(model, node, "led");
+    LifecycleRules.requireRecovered(model, node, SubCase.LED_IN_RECOVERY);
     ElectionRules.recordLeader(model, node, model.history.getTerm(term));
     AppointmentRules.checkLeaderLog(
         model, node, model.history.getTerm(term), history.configurations.values());
@@ -125,7 +129,9 @@ public final class OutcomeModel {
     if (node.disk.formatted && node.incarnation == 1) {
       history.recordFormatted(state);
     }
-    RecoveryCheck check = checkRecovery(new RecoveryObligation(model, node), state);
+    RecoveryObligation obligation = new RecoveryObligation(model, node);
+    RecoveryRules.recordPreconditions(model, obligation, state);
+    RecoveryCheck check = checkRecovery(obligation, state);
     node.counters.recoveryCount += node.incarnation > 1 && !node.disk.replaced ? 1 : 0;
     node.startServing(state.term());
     node.configuration = state.configuration();

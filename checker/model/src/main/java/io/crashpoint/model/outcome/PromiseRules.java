@@ -1,8 +1,9 @@
 package io.crashpoint.model.outcome;
 
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.claim.Acknowledgement;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.ElectionRules;
@@ -60,7 +61,7 @@ final class PromiseRules {
     }
     switch (message.kind()) {
       case VOTE_REQUEST -> {
-        LifecycleRules.requireRecovered(model, node, "campaigned");
+        LifecycleRules.requireRecovered(model, node, SubCase.CAMPAIGNED_IN_RECOVERY);
         Vote ownVote = new Vote(message.term(), node.id);
         configurationIndexesByCampaign.merge(ownVote, getConfigurationIndex(node), Math::min);
         if (model.profile.durableVoteRequests()) {
@@ -69,7 +70,7 @@ final class PromiseRules {
       }
       case VOTE_RESPONSE -> {
         if (message.success()) {
-          LifecycleRules.requireRecovered(model, node, "voted");
+          LifecycleRules.requireRecovered(model, node, SubCase.VOTED_IN_RECOVERY);
           castVote(node, new Vote(message.term(), receiver));
           AppointmentRules.recordVote(model, node, receiver, message);
         }
@@ -78,7 +79,7 @@ final class PromiseRules {
       case APPEND_REQUEST, HEARTBEAT -> history.raiseTerm(message.term());
       case APPEND_RESPONSE, SNAPSHOT_RESPONSE -> {
         if (message.success() && message.index() > 0) {
-          LifecycleRules.requireRecovered(model, node, "acknowledged");
+          LifecycleRules.requireRecovered(model, node, SubCase.ACKNOWLEDGED_IN_RECOVERY);
           recordAcknowledgement(node, receiver, message);
         }
       }
@@ -104,13 +105,14 @@ final class PromiseRules {
   }
 
   private void castVote(NodeState node, Vote vote) {
+    model.recordPrecondition(Precondition.VOTE);
+
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
     if (earlier == null && vote.candidate() != node.id && mustAbstain(node, vote)) {
       earlier = node.disk.lostVotes.get(vote.term());
     }
     if (earlier != null && earlier != vote.candidate()) {
-      model.rejectEvent(
-          node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(earlier, vote));
+      model.rejectEvent(node, SubCase.TWO_CANDIDATES, VoteRules.formatVotes(earlier, vote));
     }
     node.raiseTerm(vote.term());
     node.promises.raiseVote(vote);
@@ -152,8 +154,7 @@ final class PromiseRules {
             .allMatch(index -> index <= history.getSavedIndex())
         && listCandidateConfigurations(vote)
             .noneMatch(voters -> Quorums.isMajority(voters, otherVotes))) {
-      model.rejectEvent(
-          node, Rule.DOUBLE_VOTE, "two-candidates", VoteRules.formatVotes(lost, vote));
+      model.rejectEvent(node, SubCase.TWO_CANDIDATES, VoteRules.formatVotes(lost, vote));
     }
   }
 

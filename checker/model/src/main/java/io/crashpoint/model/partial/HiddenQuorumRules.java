@@ -1,6 +1,6 @@
 package io.crashpoint.model.partial;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.MembershipRules;
 import io.crashpoint.model.state.Entry;
@@ -85,8 +85,7 @@ final class HiddenQuorumRules {
     }
     model.rejectEvent(
         node,
-        Rule.COMMIT_WITHOUT_QUORUM,
-        "too-few-acknowledgements",
+        SubCase.TOO_FEW_ACKNOWLEDGEMENTS,
         "committed %s, but it recorded that entry as durable only on {%s}, its voters are %s, and its gaps since then hide only %s of its events"
             .formatted(
                 Entry.formatPosition(index, term.number),

@@ -1,6 +1,6 @@
 package io.crashpoint.model.partial;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.CommitRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Membership;
@@ -51,44 +51,30 @@ final class LeaderGapRules {
   static void checkUncommittedUse(Model model, NodeState node, Event event) {
     if (event instanceof Event.Committed committed && node.leadership == null) {
       requireCommit(
-          model,
-          node,
-          committed.index(),
-          Rule.UNSAVED_ENTRY_COMMITTED,
-          "not-committed-by-leader",
-          "committed the entry");
+          model, node, committed.index(), SubCase.NOT_COMMITTED_BY_LEADER, "committed the entry");
     } else if (event instanceof Event.WriteAcknowledged write) {
-      requireCommit(
-          model,
-          node,
-          write.index(),
-          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
-          "index-not-saved",
-          "acknowledged a write");
+      requireCommit(model, node, write.index(), SubCase.INDEX_NOT_SAVED, "acknowledged a write");
     } else if (event instanceof Event.Applied applied) {
-      requireCommit(
-          model, node, applied.index(), Rule.WRONG_APPLY, "entry-not-saved", "applied a command");
+      requireCommit(model, node, applied.index(), SubCase.ENTRY_NOT_SAVED, "applied a command");
     } else if (event instanceof Event.ReadAnswered read) {
       requireCommit(
           model,
           node,
           read.state().lastCommandIndex(),
-          Rule.STALE_READ,
-          "state-not-saved",
+          SubCase.STATE_NOT_SAVED,
           "answered a read from the state");
     } else if (event instanceof Event.SnapshotSaved saved) {
       requireCommit(
           model,
           node,
           saved.snapshot().index(),
-          Rule.WRONG_SNAPSHOT_DATA,
-          "saved-snapshot-of-unsaved-entry",
+          SubCase.SAVED_SNAPSHOT_OF_UNSAVED_ENTRY,
           "saved a snapshot");
     }
   }
 
   private static void requireCommit(
-      Model model, NodeState node, long index, Rule rule, String cause, String action) {
+      Model model, NodeState node, long index, SubCase subCase, String action) {
     Term term = node.leadership;
     if (term != null
         && node.log.commitKnown
@@ -97,8 +83,7 @@ final class LeaderGapRules {
         && node.vote.leaderMessageTerm <= term.number) {
       model.rejectEvent(
           node,
-          rule,
-          cause,
+          subCase,
           action
               + " at index "
               + index
@@ -109,8 +94,7 @@ final class LeaderGapRules {
     } else if (term == null && !model.ordered && !mayHaveLearnedCommit(model, node, index)) {
       model.rejectEvent(
           node,
-          rule,
-          cause,
+          subCase,
           action + " at index " + index + ", which no leader that it had heard of committed");
     }
   }

@@ -1,8 +1,8 @@
 package io.crashpoint.model.partial;
 
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.partial.MessageGraph.Vertex;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.RecoveryRules;
@@ -214,8 +214,7 @@ final class LostTailRules {
         && !VoteRules.isReplacedByLeader(model, obligation.node, promised, recovered)) {
       violations.accept(
           new Defect(
-                  Rule.WRONG_RECOVERED_VOTE,
-                  recovered.term() < promised.term() ? "term-lost" : "vote-lost",
+                  recovered.term() < promised.term() ? SubCase.TERM_LOST : SubCase.VOTE_LOST,
                   "recovered "
                       + recovered
                       + ", but "
@@ -232,8 +231,7 @@ final class LostTailRules {
       RecoveryObligation obligation = recovery.obligation();
       violations.accept(
           new Defect(
-                  Rule.DURABLE_ENTRY_LOST,
-                  "acknowledged-entries-missing",
+                  SubCase.ACKNOWLEDGED_ENTRIES_MISSING,
                   "recovered a history through "
                       + recovery.tip()
                       + ", but "

@@ -1,7 +1,7 @@
 package io.crashpoint.model.partial;
 
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.CommitRules;
 import io.crashpoint.model.rules.LogRules;
@@ -89,8 +89,7 @@ final class SingleGapRules {
     if (entry.conflictsWith(added)) {
       model.rejectEvent(
           node,
-          Rule.LOG_MISMATCH,
-          "two-histories-in-one-event",
+          SubCase.TWO_HISTORIES_IN_ONE_EVENT,
           "holds %s and %s, which conflict, but it lacked both before its only missing event"
               .formatted(added, entry));
     }

@@ -1,7 +1,8 @@
 package io.crashpoint.model.rules;
 
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
@@ -48,8 +49,7 @@ public final class AcknowledgementRules {
       if (node.vote.durable != null && !node.vote.durable.coversVote(promised)) {
         model.rejectEvent(
             node,
-            Rule.ACKNOWLEDGED_BEFORE_DURABLE,
-            "term-not-durable",
+            SubCase.TERM_NOT_DURABLE,
             "acknowledged index "
                 + message.index()
                 + " in term "
@@ -82,19 +82,21 @@ public final class AcknowledgementRules {
             model,
             node,
             message,
-            "entries-not-in-log",
+            SubCase.ENTRIES_NOT_IN_LOG,
             "its log does not hold that entry and ends at " + tip);
       }
       if (entry != null) {
         node.promises.raiseAcknowledged(model.history.getCommonPrefix(entry, tip), message.term());
       }
     } else if (entry != null) {
+      model.recordPrecondition(
+          Precondition.ACKNOWLEDGEMENT, term.leader == receiver && node.vote.durable != null);
       if (message.index() > node.log.durable.index) {
         rejectAcknowledgement(
             model,
             node,
             message,
-            "entries-not-durable",
+            SubCase.ENTRIES_NOT_DURABLE,
             "its durability notices end at " + node.log.durable);
       }
       Entry install = node.log.install;
@@ -112,8 +114,7 @@ public final class AcknowledgementRules {
         && message.term() >= node.gap.expiredHorizon.term.number) {
       model.rejectEvent(
           node,
-          Rule.TERM_REGRESSION,
-          "acknowledged-in-earlier-term",
+          SubCase.ACKNOWLEDGED_IN_EARLIER_TERM,
           "acknowledged index "
               + message.index()
               + " in term "
@@ -124,11 +125,10 @@ public final class AcknowledgementRules {
   }
 
   private static void rejectAcknowledgement(
-      Model model, NodeState node, Message message, String cause, String reason) {
+      Model model, NodeState node, Message message, SubCase subCase, String reason) {
     model.rejectEvent(
         node,
-        Rule.ACKNOWLEDGED_BEFORE_DURABLE,
-        cause,
+        subCase,
         "acknowledged index " + message.index() + " in term " + message.term() + ", but " + reason);
   }
 

@@ -1,6 +1,7 @@
 package io.crashpoint.model.rules;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
@@ -44,6 +45,7 @@ public final class AppointmentRules {
         || (!model.complete && !leader.vote.candidatesByTerm.containsKey(term.number))) {
       return;
     }
+    model.recordPrecondition(Precondition.APPOINTMENT);
     long supporters = term.coordinators;
     long votersAhead = 0;
     for (Map.Entry<Integer, Message> vote : term.votesByVoter.entrySet()) {
@@ -64,8 +66,7 @@ public final class AppointmentRules {
             .allMatch(configuration -> Quorums.isMajority(configuration, otherNodes))) {
       model.rejectEvent(
           leader,
-          Rule.VOTE_FOR_STALE_LOG,
-          "appointed-log-behind",
+          SubCase.APPOINTED_LOG_BEHIND,
           "was appointed leader of term %s with a log that ends at %s, although %s voted with a newer log"
               .formatted(
                   term.number,

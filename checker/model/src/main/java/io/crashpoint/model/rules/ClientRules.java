@@ -3,6 +3,8 @@ package io.crashpoint.model.rules;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.AnsweredRead;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -20,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * acknowledged at its saved index, and a read includes all that an earlier reply revealed.
  */
 public final class ClientRules {
-  /** The cause of a stale read that only the order of two recorded events proves. */
-  public static final String COMPLETED_OPERATION_MISSING = "completed-operation-missing";
 
   private ClientRules() {}
 
@@ -43,11 +43,12 @@ public final class ClientRules {
 
   public static void checkWrite(Model model, NodeState node, Event.WriteAcknowledged write) {
     Entry entry = StateMachineRules.findSaved(model, node, write.index());
+    model.recordPrecondition(Precondition.WRITE_REPLY);
+
     if (entry == null && model.complete) {
       model.rejectEvent(
           node,
-          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
-          "index-not-saved",
+          SubCase.INDEX_NOT_SAVED,
           "acknowledged a write at index "
               + write.index()
               + ", but the saved history ends at "
@@ -57,8 +58,7 @@ public final class ClientRules {
         && entry.content.commandHash() != write.commandHash()) {
       model.rejectEvent(
           node,
-          Rule.UNSAVED_WRITE_ACKNOWLEDGED,
-          "other-entry-saved",
+          SubCase.OTHER_ENTRY_SAVED,
           "acknowledged a write at index "
               + write.index()
               + ", but the entry saved at "
@@ -79,12 +79,13 @@ public final class ClientRules {
         model.history.findSavedVoters(
             requested.voters(),
             pending == null || model.complete ? Long.MAX_VALUE : pending.index - 1);
+    model.recordPrecondition(Precondition.VOTER_CHANGE_REPLY);
     String action = "acknowledged a change to the voters " + requested;
     Membership unsaved = pending == null ? null : pending.membership;
     if (savedIndex < 0) {
       String message = action + ", which no saved configuration has";
       if (model.complete || isAbsentBefore(unsaved, requested)) {
-        model.rejectEvent(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, "voters-not-saved", message);
+        model.rejectEvent(node, SubCase.VOTERS_NOT_SAVED, message);
       } else {
         model.addUndecided(node, Rule.UNSAVED_WRITE_ACKNOWLEDGED, message);
       }
@@ -133,8 +134,9 @@ public final class ClientRules {
     StateDigest state = read.state();
     Long bound = node.apply.readBounds.remove(read.callId());
     var answered = new AnsweredRead(node.id, node.incarnation, node.sequence, state);
+    model.recordPrecondition(Precondition.READ_AFTER_REPLY, bound != null && bound > 0);
     if (!saved) {
-      model.rejectEvent(createReadViolation(answered, "state-not-saved", "a saved state"));
+      model.rejectEvent(createReadViolation(answered, SubCase.STATE_NOT_SAVED, "a saved state"));
     } else if (bound != null && state.lastCommandIndex() < bound) {
       model.rejectEvent(createStaleRead(answered, bound));
     }
@@ -147,14 +149,14 @@ public final class ClientRules {
   public static Violation createStaleRead(AnsweredRead read, long revealedIndex) {
     return createReadViolation(
         read,
-        COMPLETED_OPERATION_MISSING,
+        SubCase.COMPLETED_OPERATION_MISSING,
         "a state that includes the command at index " + revealedIndex);
   }
 
-  private static Violation createReadViolation(AnsweredRead read, String cause, String expected) {
+  private static Violation createReadViolation(
+      AnsweredRead read, SubCase subCase, String expected) {
     String actual = StateMachineRules.formatState(read.state());
-    return new Defect(
-            Rule.STALE_READ, cause, "answered a read from " + actual + "; expected " + expected)
+    return new Defect(subCase, "answered a read from " + actual + "; expected " + expected)
         .createViolation(
             read.node(),
             read.incarnation(),

@@ -1,6 +1,8 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -30,13 +32,13 @@ public final class CommitRules {
       if (node.log.tip != null && index > node.log.tip.index && !node.gap.seen) {
         model.rejectEvent(
             node,
-            Rule.UNSAVED_ENTRY_COMMITTED,
-            "commit-beyond-log",
+            SubCase.COMMIT_BEYOND_LOG,
             "committed index " + index + ", but its log ends at " + node.log.tip);
       }
       return;
     }
     Term leadership = node.leadership;
+    model.recordPrecondition(Precondition.FOLLOWER_COMMIT, leadership == null);
     if (leadership != null
         && (entry.term == leadership || isUnsaved(model, node, leadership, entry))) {
       checkQuorum(model, node, leadership, entry);
@@ -45,10 +47,9 @@ public final class CommitRules {
     } else if (!acceptSaved(model, node, entry)) {
       model.rejectEvent(
           node,
-          Rule.UNSAVED_ENTRY_COMMITTED,
           entry.conflictsWith(model.history.saved)
-              ? "conflicts-with-saved"
-              : "not-committed-by-leader",
+              ? SubCase.CONFLICTS_WITH_SAVED
+              : SubCase.NOT_COMMITTED_BY_LEADER,
           "committed " + entry + ", but the saved history ends at " + model.history.saved);
     }
     node.log.commit = entry;
@@ -118,8 +119,7 @@ public final class CommitRules {
     if (conflict != null) {
       model.rejectEvent(
           node,
-          Rule.SAVED_ENTRY_LOST,
-          "two-saved-histories",
+          SubCase.TWO_SAVED_HISTORIES,
           "treats "
               + entry
               + " as saved, which conflicts with the saved history through "
@@ -135,15 +135,14 @@ public final class CommitRules {
     if (isQuorum(model, node, configuration, holders)) {
       return null;
     }
-    String cause = "too-few-acknowledgements";
+    SubCase subCase = SubCase.TOO_FEW_ACKNOWLEDGEMENTS;
     if (isQuorum(model, node, configuration, getHolders(node, entry.index))) {
-      cause = "entry-of-earlier-term";
+      subCase = SubCase.ENTRY_OF_EARLIER_TERM;
     } else if (isQuorum(model, node, configuration, holders | NodeSet.createSingleton(node.id))) {
-      cause = "leader-copy-not-durable";
+      subCase = SubCase.LEADER_COPY_NOT_DURABLE;
     }
     return new Defect(
-        Rule.COMMIT_WITHOUT_QUORUM,
-        cause,
+        subCase,
         "committed "
             + entry
             + " in term "
@@ -173,6 +172,7 @@ public final class CommitRules {
     if (configuration == null) {
       return;
     }
+    model.recordPrecondition(Precondition.LEADER_COMMIT);
     Defect defect = findQuorumDefect(model, node, term, entry, configuration);
     if (defect != null) {
       model.rejectEvent(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);

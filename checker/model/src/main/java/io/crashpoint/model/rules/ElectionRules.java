@@ -3,6 +3,8 @@ package io.crashpoint.model.rules;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -49,8 +51,7 @@ public final class ElectionRules {
     if (termNumber < node.term) {
       model.rejectEvent(
           node,
-          Rule.TERM_REGRESSION,
-          "leads-earlier-term",
+          SubCase.LEADS_EARLIER_TERM,
           "became leader of term " + termNumber + " after entering term " + node.term);
     }
     recordLeader(model, node, term);
@@ -70,14 +71,17 @@ public final class ElectionRules {
     term.clearFinalIndexes();
     node.gap.uncommittedTerm = term;
     Arrays.fill(node.matchIndexes, 0);
-    Defect defect = findMissingEntry(term, model.history.getCommittedThrough(termNumber - 1));
+    Entry committed = model.history.getCommittedThrough(termNumber - 1);
+    model.recordPrecondition(
+        Precondition.ELECTION_AFTER_COMMIT, term.base != null && committed.index > 0);
+    Defect defect = findMissingEntry(term, committed);
     if (defect != null) {
       model.rejectEvent(node, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
     }
   }
 
   private static void checkVotes(Model model, NodeState node, Term term) {
-    VoteRules.castVote(model, node, new Vote(term.number, node.id), "led");
+    VoteRules.castVote(model, node, new Vote(term.number, node.id), SubCase.LED_BEFORE_DURABLE);
     long votes =
         NodeSet.createSingleton(node.id)
             | (node.vote.grantTerm == term.number ? node.vote.grants : 0);
@@ -87,8 +91,7 @@ public final class ElectionRules {
     if (configuration != null && !hasQuorum.test(configuration)) {
       model.rejectEvent(
           node,
-          Rule.LEADER_WITHOUT_QUORUM,
-          "too-few-votes",
+          SubCase.TOO_FEW_VOTES,
           "became leader of term "
               + term.number
               + " with the votes of "
@@ -106,6 +109,7 @@ public final class ElectionRules {
   private static @Nullable Configuration findElectionConfiguration(
       Model model, NodeState node, Predicate<Configuration> hasQuorum) {
     Configuration configuration = MembershipRules.findQuorumConfiguration(model, node, hasQuorum);
+    model.recordPrecondition(Precondition.ELECTION_QUORUM, configuration != null);
     return configuration == null
         ? HiddenEntryRules.findViolatedConfiguration(
             model, node, Rule.LEADER_WITHOUT_QUORUM, hasQuorum)
@@ -145,8 +149,7 @@ public final class ElectionRules {
     if (!hasQuorum.test(configuration)) {
       model.rejectEvent(
           node,
-          Rule.LEADER_WITHOUT_QUORUM,
-          "too-few-votes",
+          SubCase.TOO_FEW_VOTES,
           "became leader of term %s, in which no coordinator holds a majority of its voters %s"
               .formatted(term.number, configuration));
     }
@@ -161,8 +164,7 @@ public final class ElectionRules {
     } else if (node.leadership != term) {
       model.rejectEvent(
           node,
-          Rule.LOG_MISMATCH,
-          "entry-not-from-leader",
+          SubCase.ENTRY_NOT_FROM_LEADER,
           "appended "
               + Entry.formatPosition(content.index(), content.term())
               + ", which no leader created");
@@ -193,6 +195,8 @@ public final class ElectionRules {
   }
 
   public static void checkLeaderMessage(Model model, NodeState node, Message message) {
+    model.recordPrecondition(Precondition.REPLICATION);
+
     if (node.leadership != null && node.leadership.number == message.term()) {
       return;
     }
@@ -200,8 +204,7 @@ public final class ElectionRules {
     if (model.complete && term.leader == NodeSet.NO_NODE) {
       model.rejectEvent(
           node,
-          Rule.LEADER_WITHOUT_QUORUM,
-          "replicated-without-election",
+          SubCase.REPLICATED_WITHOUT_ELECTION,
           "replicated in term " + term.number + ", which has no leader");
     }
     recordLeader(model, node, term);
@@ -213,6 +216,8 @@ public final class ElectionRules {
   }
 
   public static void recordLeader(Model model, NodeState node, Term term) {
+    model.recordPrecondition(Precondition.ELECTION);
+
     if (term.leader == NodeSet.NO_NODE) {
       term.leader = node.id;
       term.leaderIncarnation = node.incarnation;
@@ -220,8 +225,7 @@ public final class ElectionRules {
     } else if (term.leader != node.id) {
       model.rejectEvent(
           node,
-          Rule.TWO_LEADERS,
-          "two-nodes",
+          SubCase.TWO_NODES,
           "leads term "
               + term.number
               + ", which "
@@ -229,10 +233,7 @@ public final class ElectionRules {
               + " also leads");
     } else if (term.leaderIncarnation != node.incarnation) {
       model.rejectEvent(
-          node,
-          Rule.TWO_LEADERS,
-          "two-incarnations",
-          "leads term " + term.number + " again after a restart");
+          node, SubCase.TWO_INCARNATIONS, "leads term " + term.number + " again after a restart");
     }
   }
 
@@ -261,8 +262,7 @@ public final class ElectionRules {
     return term.base == null || !committed.isMissingFrom(term.base)
         ? null
         : new Defect(
-            Rule.SAVED_ENTRY_LOST,
-            "leader-lacks-saved-entry",
+            SubCase.LEADER_LACKS_SAVED_ENTRY,
             "leads term "
                 + term.number
                 + " with a log that ends at "

@@ -5,6 +5,7 @@ import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -19,7 +20,6 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Objects;
 
 /**
@@ -84,8 +84,10 @@ public final class LifecycleRules {
     node.disk.lostVotes.putAll(node.vote.candidatesByTerm);
   }
 
-  /** Checks an action that needs a finished recovery; {@code action} is its past tense. */
-  public static void requireRecovered(Model model, NodeState node, String action) {
+  /**
+   * Checks an action that needs a finished recovery; the id of {@code action} is its past tense.
+   */
+  public static void requireRecovered(Model model, NodeState node, SubCase action) {
     if (node.phase == NodeState.Phase.RECOVERING) {
       node.gap.restart = null;
       rejectEarlyAction(model, node, action);
@@ -94,9 +96,8 @@ public final class LifecycleRules {
     }
   }
 
-  public static void rejectEarlyAction(Model model, NodeState node, String action) {
-    model.rejectEvent(
-        node, Rule.ACTIVE_BEFORE_RECOVERY, action, action + " before its recovery finished");
+  public static void rejectEarlyAction(Model model, NodeState node, SubCase action) {
+    model.rejectEvent(node, action, action.getId() + " before its recovery finished");
   }
 
   public static void checkRecovered(Model model, NodeState node, RecoveredState state) {
@@ -116,8 +117,9 @@ public final class LifecycleRules {
     if (model.complete && snapshot.membership == null) {
       history.propagateFacts();
     }
-    RecoveryCheck check =
-        RecoveryRules.checkRecovery(model, new RecoveryObligation(model, node), state, recovered);
+    RecoveryObligation obligation = new RecoveryObligation(model, node);
+    RecoveryRules.recordPreconditions(model, obligation, state);
+    RecoveryCheck check = RecoveryRules.checkRecovery(model, obligation, state, recovered);
     node.counters.recoveryCount += node.incarnation > 1 && !node.disk.replaced ? 1 : 0;
     if (check.violation() != null) {
       // The node has broken these promises; keeping them would report the same loss at every
@@ -198,25 +200,15 @@ public final class LifecycleRules {
       model.rejectEvent(createRecoveryFailure(new RecoveryObligation(model, node), failure));
       return;
     }
-    Rule rule =
-        switch (failure.kind()) {
-          case STOPPED, THREW, DAMAGE_DETECTED -> Rule.NODE_FAILED;
-          case HUNG -> Rule.NODE_HUNG;
-          case STALLED -> Rule.NO_PROGRESS;
-          case LEAKED -> Rule.RESOURCE_LEAK;
-          case DIVERGED -> Rule.WRONG_WORKLOAD_STATE;
-        };
-    model.rejectEvent(
-        node, rule, formatKind(failure), formatKind(failure) + ": " + failure.reason());
+    SubCase subCase = classifyFailure(failure, false);
+    model.rejectEvent(node, subCase, subCase.getId() + ": " + failure.reason());
   }
 
   public static Violation createRecoveryFailure(
       RecoveryObligation obligation, Event.Failed failure) {
     Membership owed = obligation.owed.membership;
-    return new Defect(
-            Rule.CANNOT_RESTART,
-            formatKind(failure),
-            formatKind(failure) + " during recovery: " + failure.reason())
+    SubCase subCase = classifyFailure(failure, true);
+    return new Defect(subCase, subCase.getId() + " during recovery: " + failure.reason())
         .createViolation(
             obligation,
             new Comparison(
@@ -229,7 +221,14 @@ public final class LifecycleRules {
                 "none recovered"));
   }
 
-  private static String formatKind(Event.Failed failure) {
-    return failure.kind().name().toLowerCase(Locale.ROOT);
+  private static SubCase classifyFailure(Event.Failed failure, boolean recovering) {
+    return switch (failure.kind()) {
+      case STOPPED, DAMAGE_DETECTED -> recovering ? SubCase.RECOVERY_STOPPED : SubCase.STOPPED;
+      case THREW -> recovering ? SubCase.RECOVERY_THREW : SubCase.THREW;
+      case HUNG -> recovering ? SubCase.RECOVERY_HUNG : SubCase.HUNG;
+      case STALLED -> recovering ? SubCase.RECOVERY_STALLED : SubCase.STALLED;
+      case LEAKED -> recovering ? SubCase.RECOVERY_LEAKED : SubCase.LEAKED;
+      case DIVERGED -> SubCase.DIVERGED;
+    };
   }
 }

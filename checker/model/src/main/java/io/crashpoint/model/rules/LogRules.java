@@ -1,6 +1,7 @@
 package io.crashpoint.model.rules;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -30,11 +31,11 @@ public final class LogRules {
       node.log.durable = model.history.getCommonPrefix(node.log.durable, parent);
       node.log.tip = parent;
     }
+    model.recordPrecondition(Precondition.APPEND);
     if (parent == null || (node.log.tip != null && parent != node.log.tip)) {
       model.rejectEvent(
           node,
-          Rule.LOG_MISMATCH,
-          "append-not-contiguous",
+          SubCase.APPEND_NOT_CONTIGUOUS,
           "appended "
               + Entry.formatPosition(content.index(), content.term())
               + " after an entry of term "
@@ -53,8 +54,7 @@ public final class LogRules {
     if (entry == null) {
       model.rejectEvent(
           node,
-          Rule.LOG_MISMATCH,
-          "entry-differs",
+          SubCase.ENTRY_DIFFERS,
           "appended an entry at "
               + Entry.formatPosition(content.index(), content.term())
               + " whose content or predecessor differs from another copy");
@@ -64,8 +64,7 @@ public final class LogRules {
     if (entry.index <= known.index && entry.isMissingFrom(known)) {
       model.rejectEvent(
           node,
-          Rule.SAVED_ENTRY_LOST,
-          "append-replaces-saved-entry",
+          SubCase.APPEND_REPLACES_SAVED_ENTRY,
           "appended " + entry + ", but knows another history to be saved through " + known);
     }
     if (node.leadership == entry.term) {
@@ -109,7 +108,9 @@ public final class LogRules {
             && removed != null
             && !removed.isMissingFrom(install);
     if (!replaced) {
-      checkDiscard(model, node, kept, "truncation");
+      model.recordPrecondition(Precondition.TRUNCATION);
+      checkDiscard(
+          model, node, kept, SubCase.TRUNCATION_BELOW_COMMIT, SubCase.TRUNCATION_WITHOUT_CONFLICT);
       node.promises.lowerOwed(model.history, kept);
     }
     node.addHistory(tip);
@@ -124,15 +125,15 @@ public final class LogRules {
     if (node.leadership != null && node.vote.receivedTerm <= node.term) {
       model.rejectEvent(
           node,
-          Rule.LOG_MISMATCH,
-          "leader-log-replaced",
+          SubCase.LEADER_LOG_REPLACED,
           "replaced its log with one that ends at " + kept + " while it led term " + node.term);
     }
     node.leadership = null;
   }
 
-  /** Checks that the node may drop its entries after {@code kept}; {@code action} names how. */
-  static void checkDiscard(Model model, NodeState node, Entry kept, String action) {
+  /** Checks that the node may drop its entries after {@code kept}. */
+  static void checkDiscard(
+      Model model, NodeState node, Entry kept, SubCase belowCommit, SubCase withoutConflict) {
     if (node.log.commit.index > kept.index) {
       rejectDiscard(
           model,
@@ -140,8 +141,7 @@ public final class LogRules {
           kept,
           node.log.commit,
           new Defect(
-              Rule.SAVED_ENTRY_LOST,
-              action + "-below-commit",
+              belowCommit,
               "cut its log back to " + kept + ", below its commit point at " + node.log.commit));
     }
     Entry acknowledged = node.promises.acknowledged;
@@ -153,8 +153,7 @@ public final class LogRules {
           kept,
           acknowledged,
           new Defect(
-              Rule.ACKNOWLEDGED_ENTRY_DISCARDED,
-              action + "-without-conflict",
+              withoutConflict,
               "cut its log back to "
                   + kept
                   + ", but it had acknowledged "
@@ -199,11 +198,12 @@ public final class LogRules {
   /** A notice that arrives after its entry was truncated covers only what the log still shares. */
   public static void recordDurable(Model model, NodeState node, Event.LogDurable event) {
     Entry entry = model.findEntry(event.index(), event.term());
+    model.recordPrecondition(Precondition.DURABILITY_NOTICE);
+
     if (entry == null || !node.mayHaveHeld(entry)) {
       model.rejectEvent(
           node,
-          Rule.LOG_MISMATCH,
-          "notice-for-unknown-entry",
+          SubCase.NOTICE_FOR_UNKNOWN_ENTRY,
           "reported "
               + Entry.formatPosition(event.index(), event.term())
               + " durable, but it never held that entry");

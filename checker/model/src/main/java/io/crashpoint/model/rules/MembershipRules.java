@@ -1,6 +1,8 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -32,6 +34,7 @@ public final class MembershipRules {
     if (current == null || Membership.hasSameVoters(current.configuration(), next)) {
       return;
     }
+    model.recordPrecondition(Precondition.VOTER_CHANGE, node.leadership != null);
     Supplier<String> change =
         () ->
             "changed the voters from "
@@ -42,18 +45,13 @@ public final class MembershipRules {
                 + (parent.index + 1);
     if (parent.index >= model.history.getFormattedIndex()
         && !isOverlappingStep(model.profile, current.configuration(), next)) {
-      model.rejectEvent(
-          node,
-          Rule.UNSAFE_MEMBERSHIP_CHANGE,
-          "quorums-do-not-overlap",
-          change.get() + " in one step");
+      model.rejectEvent(node, SubCase.QUORUMS_DO_NOT_OVERLAP, change.get() + " in one step");
     }
     Entry pending = node.leadership == null ? null : findPendingChange(model, node, parent);
     if (pending != null) {
       model.rejectEvent(
           node,
-          Rule.UNSAFE_MEMBERSHIP_CHANGE,
-          "previous-change-uncommitted",
+          SubCase.PREVIOUS_CHANGE_UNCOMMITTED,
           change.get() + " before the change at " + pending + " was committed");
     }
     // Only the leader creates entries of its term, so one of them shows that it still led.
@@ -67,8 +65,7 @@ public final class MembershipRules {
         && uncommitted) {
       model.rejectEvent(
           node,
-          Rule.UNSAFE_MEMBERSHIP_CHANGE,
-          "no-commit-in-own-term",
+          SubCase.NO_COMMIT_IN_OWN_TERM,
           change.get() + " before it committed an entry of term " + term.number);
     }
   }
@@ -116,11 +113,11 @@ public final class MembershipRules {
     Entry change = findPendingChange(model, node, entry);
     Membership replaced =
         change == null || change.membership == null ? null : change.membership.previous();
+    model.recordPrecondition(Precondition.VOTER_CHANGE_ON_APPLY, replaced != null);
     if (replaced != null && !CommitRules.isQuorum(model, node, replaced.configuration(), holders)) {
       model.rejectEvent(
           node,
-          Rule.UNSAFE_MEMBERSHIP_CHANGE,
-          "previous-change-unapplied",
+          SubCase.PREVIOUS_CHANGE_UNAPPLIED,
           "committed the change at "
               + change
               + " without a quorum of the voters "
@@ -208,6 +205,8 @@ public final class MembershipRules {
       return;
     }
     Membership expected = last.membership;
+    model.recordPrecondition(Precondition.VOTERS_IN_USE, actual != null);
+
     if (model.isEffectiveOnAppend()
         && node.log.install == null
         && (actual == null || expected.matchesConfiguration(actual, node.joining))) {
@@ -234,19 +233,18 @@ public final class MembershipRules {
             || install.membership.matchesConfiguration(actual, node.joining))) {
       return;
     }
-    String cause = "configuration-entry-ignored";
+    SubCase subCase = SubCase.CONFIGURATION_ENTRY_IGNORED;
     if (actual.equals(Configuration.EMPTY)) {
-      cause = "no-configuration";
+      subCase = SubCase.NO_CONFIGURATION;
     } else if (!expected.matchesSince(0, actual, node.joining)) {
-      cause = "configuration-not-in-history";
+      subCase = SubCase.CONFIGURATION_NOT_IN_HISTORY;
     } else if (expected.entry().index <= node.log.adoptedSnapshot.index) {
-      cause = "snapshot-configuration-ignored";
+      subCase = SubCase.SNAPSHOT_CONFIGURATION_IGNORED;
     }
     model.rejectEvent(
         node,
         new Defect(
-            Rule.WRONG_VOTERS,
-            cause,
+            subCase,
             "uses the voters "
                 + actual
                 + ", but its history through "
@@ -281,8 +279,11 @@ public final class MembershipRules {
         || last == null
         || last.membership == null
         || committed == null
-        || node.configuration == null
-        || last.membership.matchesSince(node.log.commit.index, node.configuration, node.joining)) {
+        || node.configuration == null) {
+      return;
+    }
+    model.recordPrecondition(Precondition.CAMPAIGN_ON_APPLY);
+    if (last.membership.matchesSince(node.log.commit.index, node.configuration, node.joining)) {
       return;
     }
     String message =
@@ -292,8 +293,7 @@ public final class MembershipRules {
             + committed.configuration();
     int leader = model.history.getTerm(termNumber).leader;
     if (node.vote.receivedTerm < termNumber || leader == node.id) {
-      model.rejectEvent(
-          node, Rule.UNSAFE_MEMBERSHIP_CHANGE, "campaign-with-unapplied-change", message);
+      model.rejectEvent(node, SubCase.CAMPAIGN_WITH_UNAPPLIED_CHANGE, message);
     } else if (node.vote.observedReceivedTerm < termNumber && leader == NodeSet.NO_NODE) {
       model.addUndecided(
           node,

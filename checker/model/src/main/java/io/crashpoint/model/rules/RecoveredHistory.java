@@ -1,6 +1,6 @@
 package io.crashpoint.model.rules;
 
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
@@ -37,7 +37,7 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
     Defect defect =
         snapshot == null
             ? createDefect(
-                "snapshot-not-in-history", "a snapshot of an entry that no leader created")
+                SubCase.SNAPSHOT_NOT_IN_HISTORY, "a snapshot of an entry that no leader created")
             : null;
     Entry base = Objects.requireNonNullElse(snapshot, history.root);
     if (defineEntries && metadata != null) {
@@ -49,7 +49,7 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
     if (defect == null && nextIndex > base.index + 1) {
       defect =
           createDefect(
-              "gap-after-snapshot",
+              SubCase.GAP_AFTER_SNAPSHOT,
               "a log that starts at index "
                   + nextIndex
                   + " and a snapshot that ends at index "
@@ -73,7 +73,9 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
     if (defect == null && nextIndex <= Math.max(base.index, state.lastIndex())) {
       defect =
           createDefect(
-              state.lastIndex() < base.index ? "log-ends-before-snapshot" : "hole-in-log",
+              state.lastIndex() < base.index
+                  ? SubCase.LOG_ENDS_BEFORE_SNAPSHOT
+                  : SubCase.HOLE_IN_LOG,
               "a log that lacks indexes "
                   + nextIndex
                   + " to "
@@ -84,7 +86,7 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
             || (tip.index > 0 && state.lastTerm() != tip.term.number))) {
       defect =
           createDefect(
-              "wrong-last-entry",
+              SubCase.WRONG_LAST_ENTRY,
               "a history through "
                   + tip
                   + " and reports its end as "
@@ -101,7 +103,7 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
       Entry snapshot) {
     if (content.index() != expectedIndex) {
       return createDefect(
-          content.index() > expectedIndex ? "hole-in-log" : "entries-out-of-order",
+          content.index() > expectedIndex ? SubCase.HOLE_IN_LOG : SubCase.ENTRIES_OUT_OF_ORDER,
           "a log that holds index "
               + content.index()
               + " where index "
@@ -109,23 +111,23 @@ public record RecoveredHistory(@Nullable Entry snapshot, Entry tip, @Nullable De
               + " belongs");
     } else if (entry == null || !content.equals(entry.content)) {
       return createDefect(
-          "entry-altered",
+          SubCase.ENTRY_ALTERED,
           "an entry at "
               + Entry.formatPosition(content.index(), content.term())
               + " that no leader created with that content and predecessor");
     } else if (entry.conflictsWith(snapshot)) {
       return createDefect(
-          "log-conflicts-with-snapshot",
+          SubCase.LOG_CONFLICTS_WITH_SNAPSHOT,
           "an entry at " + entry + " from another history than its snapshot at " + snapshot);
     } else if (parent != null && parent.isMissingFrom(entry)) {
       return createDefect(
-          "two-histories-joined",
+          SubCase.TWO_HISTORIES_JOINED,
           "an entry at " + entry + " that does not follow its entry at " + parent);
     }
     return null;
   }
 
-  public static Defect createDefect(String cause, String recovered) {
-    return new Defect(Rule.INCOHERENT_RECOVERY, cause, "recovered " + recovered);
+  public static Defect createDefect(SubCase subCase, String recovered) {
+    return new Defect(subCase, "recovered " + recovered);
   }
 }

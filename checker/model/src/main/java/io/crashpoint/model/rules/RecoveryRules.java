@@ -2,9 +2,10 @@ package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Answer;
 import io.crashpoint.model.RecoveryCheck;
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -31,6 +32,32 @@ public final class RecoveryRules {
   private record Mismatch(Defect defect, Object expected, Object actual) {}
 
   private RecoveryRules() {}
+
+  /** Records what the real recovery of {@code state} lets the checks compare. */
+  public static void recordPreconditions(
+      Model model, RecoveryObligation obligation, RecoveredState state) {
+    model.recordPrecondition(Precondition.RUNNING_NODE);
+    if (obligation.formatted) {
+      return;
+    }
+
+    boolean hasSnapshot = state.snapshot() != null && state.snapshot().index() > 0;
+    long voters = state.configuration().voters();
+    model.recordPrecondition(Precondition.RESTART);
+    model.recordPrecondition(Precondition.RECOVERED_LOG, !state.entries().isEmpty());
+    model.recordPrecondition(Precondition.RECOVERED_HISTORY, !state.entries().isEmpty());
+    model.recordPrecondition(Precondition.RECOVERED_SNAPSHOT, hasSnapshot);
+    model.recordPrecondition(Precondition.RECOVERED_SNAPSHOT_METADATA, hasSnapshot);
+    model.recordPrecondition(
+        Precondition.RECOVERY_AFTER_ACKNOWLEDGEMENT,
+        obligation.acknowledged.index > 0 || obligation.acknowledgement.index() > 0);
+    model.recordPrecondition(Precondition.RECOVERY_AFTER_NOTICE, obligation.owed.index > 0);
+    model.recordPrecondition(
+        Precondition.RECOVERY_AFTER_VOTE, obligation.vote.candidate() != NodeSet.NO_NODE);
+    model.recordPrecondition(
+        Precondition.RECOVERY_AFTER_VOTER_CHANGE,
+        voters != 0 && voters != model.initialConfiguration.voters());
+  }
 
   /** Judges {@code state} without changing the model. */
   public static RecoveryCheck checkRecovery(
@@ -96,8 +123,7 @@ public final class RecoveryRules {
       boolean acknowledged = obligation.acknowledged.isMissingFrom(tip);
       return new Mismatch(
           new Defect(
-              Rule.DURABLE_ENTRY_LOST,
-              acknowledged ? "acknowledged-entries-missing" : "durable-entries-missing",
+              acknowledged ? SubCase.ACKNOWLEDGED_ENTRIES_MISSING : SubCase.DURABLE_ENTRIES_MISSING,
               "recovered a history through "
                   + tip
                   + ", but it had "
@@ -109,14 +135,15 @@ public final class RecoveryRules {
     } else if (!obligation.mayHaveHeld(tip)) {
       return new Mismatch(
           RecoveredHistory.createDefect(
-              "history-never-held",
+              SubCase.HISTORY_NEVER_HELD,
               "a history through " + tip + " that it never held or had replaced durably"),
           "a prefix of a history that the node still held at the crash",
           formatData(state));
     } else if (isUnsaved(model, obligation, snapshot)) {
       return new Mismatch(
           RecoveredHistory.createDefect(
-              "snapshot-not-saved", "a snapshot at " + snapshot + ", which is not a saved entry"),
+              SubCase.SNAPSHOT_NOT_SAVED,
+              "a snapshot at " + snapshot + ", which is not a saved entry"),
           "a snapshot of a saved entry",
           formatData(state));
     }
@@ -133,10 +160,11 @@ public final class RecoveryRules {
       Model model, RecoveryObligation obligation, long commitIndex, Entry tip) {
     if (commitIndex > tip.index) {
       return RecoveredHistory.createDefect(
-          "commit-beyond-history", "commit index " + commitIndex + " and a history through " + tip);
+          SubCase.COMMIT_BEYOND_HISTORY,
+          "commit index " + commitIndex + " and a history through " + tip);
     } else if (isUnsaved(model, obligation, tip.findAncestor(commitIndex))) {
       return RecoveredHistory.createDefect(
-          "commit-not-saved",
+          SubCase.COMMIT_NOT_SAVED,
           "commit index " + commitIndex + ", where its log holds an unsaved entry");
     }
     return null;
@@ -145,25 +173,25 @@ public final class RecoveryRules {
   private static @Nullable Mismatch checkState(
       Model model, RecoveryObligation obligation, StateDigest state, Entry snapshot, Entry tip) {
     Entry applied = tip.findAncestor(state.lastCommandIndex());
-    String cause;
+    SubCase subCase;
     String expected;
     if (!state.intact()) {
-      cause = "snapshot-bytes-damaged";
+      subCase = SubCase.SNAPSHOT_BYTES_DAMAGED;
       expected = "a state from intact snapshot bytes";
     } else if (state.lastCommandIndex() > tip.index || isUnsaved(model, obligation, applied)) {
-      cause = "state-ahead-of-history";
+      subCase = SubCase.STATE_AHEAD_OF_HISTORY;
       expected = "a state after a saved entry of the history through " + tip;
     } else if (snapshot.state != null
         && state.lastCommandIndex() < snapshot.state.lastCommandIndex()) {
-      cause = "state-behind-snapshot";
+      subCase = SubCase.STATE_BEHIND_SNAPSHOT;
       expected = StateMachineRules.formatState(snapshot.state) + ", or a later one";
     } else if (applied != null && applied.state != null && !applied.state.equals(state)) {
-      cause = "state-differs";
+      subCase = SubCase.STATE_DIFFERS;
       expected = StateMachineRules.formatState(applied.state);
     } else if (snapshot.state != null
         && state.lastCommandIndex() <= snapshot.index
         && !snapshot.state.equals(state)) {
-      cause = "state-differs";
+      subCase = SubCase.STATE_DIFFERS;
       expected = StateMachineRules.formatState(snapshot.state);
     } else {
       return null;
@@ -171,7 +199,7 @@ public final class RecoveryRules {
     String actual = StateMachineRules.formatState(state);
     return new Mismatch(
         RecoveredHistory.createDefect(
-            cause, actual + " with a snapshot at " + snapshot + " and a history through " + tip),
+            subCase, actual + " with a snapshot at " + snapshot + " and a history through " + tip),
         expected,
         actual);
   }
@@ -204,14 +232,13 @@ public final class RecoveryRules {
     Membership newest = findExpectedMembership(obligation.owed, recovered.tip());
     Membership expected = findViolatedMembership(model, obligation, newest, state);
     if (newest != null && expected != null) {
-      String cause =
+      SubCase subCase =
           newest.matchesSince(0, actual, true)
-              ? "voters-older-than-history"
-              : "voters-not-in-history";
+              ? SubCase.VOTERS_OLDER_THAN_HISTORY
+              : SubCase.VOTERS_NOT_IN_HISTORY;
       return new Mismatch(
           new Defect(
-              Rule.WRONG_RECOVERED_VOTERS,
-              cause,
+              subCase,
               "recovered the voters "
                   + actual
                   + ", but "
@@ -231,8 +258,7 @@ public final class RecoveryRules {
             metadata.configuration(), obligation.joining || snapshot.index == 0)) {
       return new Mismatch(
           new Defect(
-              Rule.WRONG_SNAPSHOT_VOTERS,
-              "recovered-snapshot-configuration",
+              SubCase.RECOVERED_SNAPSHOT_CONFIGURATION,
               "recovered a snapshot at "
                   + snapshot
                   + " with the voters "
@@ -290,9 +316,7 @@ public final class RecoveryRules {
         && !obligation.formatted
         && tip.index > model.history.getFormattedIndex()) {
       return new Defect(
-          Rule.WRONG_RECOVERED_VOTE,
-          "term-behind-log",
-          "recovered " + vote + " and a history through " + tip);
+          SubCase.TERM_BEHIND_LOG, "recovered " + vote + " and a history through " + tip);
     }
     // A library may record the term's leader as its vote, which can no longer affect the election.
     Term term = model.history.terms.get(vote.term());
@@ -327,16 +351,13 @@ public final class RecoveryRules {
                 && VoteRules.isReplacedByLeader(model, obligation.node, obligation.vote, vote))
         ? null
         : new Defect(
-            Rule.WRONG_RECOVERED_VOTE,
-            vote.term() < obligation.vote.term() ? "term-lost" : "vote-lost",
+            vote.term() < obligation.vote.term() ? SubCase.TERM_LOST : SubCase.VOTE_LOST,
             "recovered " + vote + ", but it had promised " + obligation.vote);
   }
 
   public static Defect createUnrequestedVote(Vote vote) {
     return new Defect(
-        Rule.WRONG_RECOVERED_VOTE,
-        "vote-never-cast",
-        "recovered " + vote + ", which that node never requested");
+        SubCase.VOTE_NEVER_CAST, "recovered " + vote + ", which that node never requested");
   }
 
   public static String formatExpectedData(Entry owed) {

@@ -2,6 +2,8 @@ package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -66,6 +68,7 @@ public final class RefusalRules {
       getCalls(call.commandHash()).callCount++;
     } else if (event instanceof Event.WriteRefused refused) {
       Calls calls = getCalls(refused.commandHash());
+      model.recordPrecondition(Precondition.REFUSAL);
       calls.refusalCount++;
       calls.refusedCallId = refused.callId();
       checkCommand(model, node, event, refused.commandHash(), calls);
@@ -136,7 +139,7 @@ public final class RefusalRules {
                 + " whose client was told that it has no effect"
             : "told a client that an applied command has no effect";
     Violation violation =
-        new Defect(Rule.WRONG_APPLY, "refused-command-applied", message)
+        new Defect(SubCase.REFUSED_COMMAND_APPLIED, message)
             .createViolation(node, Comparison.UNKNOWN, Comparison.UNKNOWN);
     if (model.complete) {
       model.rejectEvent(violation);

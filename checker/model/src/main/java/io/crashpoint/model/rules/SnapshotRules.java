@@ -1,7 +1,8 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Answer;
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -12,6 +13,7 @@ import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,22 +23,41 @@ import org.jspecify.annotations.Nullable;
  * install keeps the log only where it continues that entry.
  */
 public final class SnapshotRules {
-  private static final String SAVED = "saved";
+  /** What a node did with a snapshot. */
+  private enum Action {
+    SAVED(SubCase.SAVED_SNAPSHOT_OF_UNSAVED_ENTRY, SubCase.SAVED_SNAPSHOT_CONFIGURATION),
+    RECEIVED(SubCase.RECEIVED_SNAPSHOT_OF_UNSAVED_ENTRY, SubCase.RECEIVED_SNAPSHOT_CONFIGURATION),
+    INSTALLED(
+        SubCase.INSTALLED_SNAPSHOT_OF_UNSAVED_ENTRY, SubCase.INSTALLED_SNAPSHOT_CONFIGURATION);
+
+    final SubCase unsavedEntry;
+    final SubCase wrongVoters;
+
+    Action(SubCase unsavedEntry, SubCase wrongVoters) {
+      this.unsavedEntry = unsavedEntry;
+      this.wrongVoters = wrongVoters;
+    }
+
+    String formatVerb() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   private SnapshotRules() {}
 
   public static void checkSaved(Model model, NodeState node, SnapshotMetadata snapshot) {
-    Entry entry = checkMetadata(model, node, snapshot, SAVED);
+    Entry entry = checkMetadata(model, node, snapshot, Action.SAVED);
     if (entry == null) {
       return;
     }
     Comparison data = compareCaptures(model, node, entry);
+    model.recordPrecondition(Precondition.SNAPSHOT_CONTENT, data.answer() != Answer.UNKNOWN);
+
     if (data.answer() == Answer.INCORRECT) {
       model.rejectEvent(
           node,
           new Defect(
-              Rule.WRONG_SNAPSHOT_DATA,
-              "index-disagrees-with-content",
+              SubCase.INDEX_DISAGREES_WITH_CONTENT,
               "saved a snapshot at " + entry + " without capturing the state at that index"),
           data,
           MembershipRules.compareVoters(entry.membership, snapshot.configuration(), node.joining));
@@ -86,7 +107,7 @@ public final class SnapshotRules {
   }
 
   public static void checkInstallStarted(Model model, NodeState node, SnapshotMetadata snapshot) {
-    Entry entry = checkMetadata(model, node, snapshot, "received");
+    Entry entry = checkMetadata(model, node, snapshot, Action.RECEIVED);
     if (entry == null) {
       return;
     }
@@ -103,7 +124,7 @@ public final class SnapshotRules {
 
   public static void checkInstallFinished(
       Model model, NodeState node, Event.InstallFinished event) {
-    Entry entry = checkMetadata(model, node, event.snapshot(), "installed");
+    Entry entry = checkMetadata(model, node, event.snapshot(), Action.INSTALLED);
     if (entry == null) {
       return;
     }
@@ -116,8 +137,7 @@ public final class SnapshotRules {
         model.rejectEvent(
             node,
             new Defect(
-                Rule.LOG_MISMATCH,
-                "install-keeps-unrelated-log",
+                SubCase.INSTALL_KEEPS_UNRELATED_LOG,
                 "installed a snapshot at "
                     + entry
                     + " and reports last index "
@@ -138,7 +158,8 @@ public final class SnapshotRules {
       if (Math.max(held.index, node.promises.acknowledged.index) > kept.index
           && (kept.isPrefixOf(node.promises.acknowledged)
               || (kept.index < node.log.commit.index && !kept.isMissingFrom(held)))) {
-        LogRules.checkDiscard(model, node, kept, "install");
+        LogRules.checkDiscard(
+            model, node, kept, SubCase.INSTALL_BELOW_COMMIT, SubCase.INSTALL_WITHOUT_CONFLICT);
       }
       node.promises.lowerOwed(model.history, kept);
       if (tip != kept) {
@@ -171,20 +192,21 @@ public final class SnapshotRules {
 
   /** Returns the snapshot's entry; {@code action} says what the node did with the snapshot. */
   private static @Nullable Entry checkMetadata(
-      Model model, NodeState node, SnapshotMetadata snapshot, String action) {
+      Model model, NodeState node, SnapshotMetadata snapshot, Action action) {
     Entry entry = model.findEntry(snapshot.index(), snapshot.term());
     Entry atIndex = entry == null ? model.history.findSaved(snapshot.index()) : entry;
     Comparison voters =
         MembershipRules.compareVoters(
             atIndex == null ? null : atIndex.membership, snapshot.configuration(), node.joining);
+    model.recordPrecondition(
+        action.wrongVoters.getPrecondition(), voters.answer() != Answer.UNKNOWN);
     if (entry == null || !CommitRules.acceptSaved(model, node, entry)) {
       String position = Entry.formatPosition(snapshot.index(), snapshot.term());
       model.rejectEvent(
           node,
           new Defect(
-              Rule.WRONG_SNAPSHOT_DATA,
-              action + "-snapshot-of-unsaved-entry",
-              action + " a snapshot at " + position + ", which is not a saved entry"),
+              action.unsavedEntry,
+              action.formatVerb() + " a snapshot at " + position + ", which is not a saved entry"),
           Comparison.createIncorrect(
               "a prefix of the saved history through " + model.history.saved,
               "snapshot at " + position),
@@ -193,16 +215,15 @@ public final class SnapshotRules {
       model.rejectEvent(
           node,
           new Defect(
-              Rule.WRONG_SNAPSHOT_VOTERS,
-              action + "-snapshot-configuration",
-              action
+              action.wrongVoters,
+              action.formatVerb()
                   + " a snapshot at "
                   + entry
                   + " with the voters "
                   + voters.actual()
                   + ", but that index has "
                   + voters.expected()),
-          action.equals(SAVED)
+          action == Action.SAVED
               ? compareCaptures(model, node, entry)
               : Comparison.createCorrect("snapshot at " + entry),
           voters);

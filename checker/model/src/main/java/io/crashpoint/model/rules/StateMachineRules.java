@@ -1,7 +1,8 @@
 package io.crashpoint.model.rules;
 
 import io.crashpoint.model.Answer;
-import io.crashpoint.model.Rule;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Comparison;
 import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
@@ -18,24 +19,26 @@ public final class StateMachineRules {
   public static void checkApplied(Model model, NodeState node, Event.Applied event) {
     Entry entry = findSaved(model, node, event.index());
     StateDigest actual = new StateDigest(event.index(), event.stateDigest(), true);
+    model.recordPrecondition(Precondition.APPLY);
+
     if (entry == null) {
       if (model.complete) {
         rejectApply(
             model,
             node,
-            "entry-not-saved",
+            SubCase.ENTRY_NOT_SAVED,
             actual,
             "a prefix of the saved history through " + model.history.saved);
       }
     } else if (entry.content != null && entry.content.commandHash() != event.commandHash()) {
-      rejectApply(model, node, "wrong-command", actual, "the command saved at " + entry);
+      rejectApply(model, node, SubCase.WRONG_COMMAND, actual, "the command saved at " + entry);
     } else if (entry.state == null) {
       entry.state = actual;
     } else if (!entry.state.equals(actual)) {
       rejectApply(
           model,
           node,
-          event.index() <= node.apply.index ? "command-repeated" : "command-skipped",
+          event.index() <= node.apply.index ? SubCase.COMMAND_REPEATED : SubCase.COMMAND_SKIPPED,
           actual,
           formatState(entry.state));
     }
@@ -46,12 +49,11 @@ public final class StateMachineRules {
   }
 
   private static void rejectApply(
-      Model model, NodeState node, String cause, StateDigest actual, String expected) {
+      Model model, NodeState node, SubCase subCase, StateDigest actual, String expected) {
     model.rejectEvent(
         node,
         new Defect(
-            Rule.WRONG_APPLY,
-            cause,
+            subCase,
             "applied a command at index "
                 + actual.lastCommandIndex()
                 + (node.apply.indexKnown ? " after index " + node.apply.index : "")
@@ -62,6 +64,8 @@ public final class StateMachineRules {
   }
 
   public static void checkRestored(Model model, NodeState node, StateDigest state) {
+    model.recordPrecondition(Precondition.RESTORE);
+
     if (!mayBeSaved(model, state)) {
       // A restore may precede the notice of its install, so the node's own snapshot is no
       // reference.
@@ -103,8 +107,7 @@ public final class StateMachineRules {
       model.rejectEvent(
           node,
           new Defect(
-              Rule.WRONG_SNAPSHOT_DATA,
-              "restored-state-behind-snapshot",
+              SubCase.RESTORED_STATE_BEHIND_SNAPSHOT,
               "restored " + formatState(actual) + " from its snapshot at " + snapshot),
           Comparison.createIncorrect(formatState(snapshot.state), formatState(actual)),
           compareCurrentVoters(node));
@@ -146,8 +149,7 @@ public final class StateMachineRules {
   /** Returns the defect of a restore of {@code state}, which is not a saved state. */
   public static Defect createRestoreDefect(StateDigest state) {
     return new Defect(
-        Rule.WRONG_SNAPSHOT_DATA,
-        state.intact() ? "restored-state-not-saved" : "restored-bytes-damaged",
+        state.intact() ? SubCase.RESTORED_STATE_NOT_SAVED : SubCase.RESTORED_BYTES_DAMAGED,
         "restored " + formatState(state));
   }
 

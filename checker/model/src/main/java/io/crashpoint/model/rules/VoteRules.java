@@ -1,7 +1,8 @@
 package io.crashpoint.model.rules;
 
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Membership;
 import io.crashpoint.model.state.Model;
@@ -25,20 +26,17 @@ public final class VoteRules {
 
   public static void checkDurable(Model model, NodeState node, Vote vote) {
     Vote previous = node.vote.durable == null ? node.promises.vote : node.vote.durable;
+    model.recordPrecondition(Precondition.STORED_VOTE);
     if (vote.term() < previous.term()) {
       model.rejectEvent(
-          node,
-          Rule.TERM_REGRESSION,
-          "durable-term-lowered",
-          "stored " + vote + " after " + previous);
+          node, SubCase.DURABLE_TERM_LOWERED, "stored " + vote + " after " + previous);
     } else if (node.vote.receivedTerm >= vote.term()
         && isReplacedByLeader(model, node.id, previous, vote)) {
       node.vote.replaced = previous;
     } else if (!vote.coversVote(previous)) {
       model.rejectEvent(
           node,
-          Rule.DOUBLE_VOTE,
-          vote.candidate() == NodeSet.NO_NODE ? "vote-cleared" : "vote-replaced",
+          vote.candidate() == NodeSet.NO_NODE ? SubCase.VOTE_CLEARED : SubCase.VOTE_REPLACED,
           "stored " + vote + " after " + previous);
     }
     node.vote.durable = vote;
@@ -118,13 +116,14 @@ public final class VoteRules {
     if (mustAbstain && !node.vote.candidatesByTerm.containsKey(vote.term())) {
       checkLostVote(model, node, vote);
     }
-    castVote(model, node, vote, "granted");
+    castVote(model, node, vote, SubCase.GRANTED_BEFORE_DURABLE);
     AppointmentRules.recordVote(model, node, candidate, message);
     if (request == null) {
       return;
     }
     Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
-    checkCandidateLog(model, node, candidate, request.message(), owed, "candidate-log-behind");
+    checkCandidateLog(
+        model, node, candidate, request.message(), owed, SubCase.CANDIDATE_LOG_BEHIND);
     if (mustAbstain) {
       checkLostDisk(model, node, candidate, request.message());
     }
@@ -152,7 +151,7 @@ public final class VoteRules {
 
   public static void checkCampaign(Model model, NodeState node, Message message) {
     if (model.profile.durableVoteRequests()) {
-      castVote(model, node, new Vote(message.term(), node.id), "requested");
+      castVote(model, node, new Vote(message.term(), node.id), SubCase.REQUESTED_BEFORE_DURABLE);
     }
     if (model.complete) {
       recordPairedVoters(model, node, message);
@@ -165,16 +164,18 @@ public final class VoteRules {
 
     Entry tip = node.log.tip;
     // A request that waited for a sync may describe a log that a leader has truncated since.
+    boolean comparable =
+        node.promises.otherHistories != null
+            && node.promises.otherHistories.isEmpty()
+            && message.logTerm() != 0
+            && node.vote.receivedTerm < message.term();
+    model.recordPrecondition(Precondition.VOTE_REQUEST, tip != null && comparable);
     if (tip != null
-        && node.promises.otherHistories != null
-        && node.promises.otherHistories.isEmpty()
-        && message.logTerm() != 0
-        && node.vote.receivedTerm < message.term()
+        && comparable
         && isBehind(tip.term.number, tip.index, message.logTerm(), message.index())) {
       model.rejectEvent(
           node,
-          Rule.VOTE_FOR_STALE_LOG,
-          "log-overstated",
+          SubCase.LOG_OVERSTATED,
           "requested votes with "
               + Entry.formatPosition(message.index(), message.logTerm())
               + ", but its log ends at "
@@ -183,22 +184,21 @@ public final class VoteRules {
     MembershipRules.checkCampaign(model, node, message.term());
   }
 
-  /**
-   * Checks and records that {@code vote} takes effect outside the node; {@code action} names how.
-   */
-  static void castVote(Model model, NodeState node, Vote vote, String action) {
+  /** Checks and records that {@code vote} takes effect outside the node. */
+  static void castVote(Model model, NodeState node, Vote vote, SubCase notDurable) {
+    model.recordPrecondition(Precondition.VOTE);
+
     Integer earlier = node.vote.candidatesByTerm.putIfAbsent(vote.term(), vote.candidate());
 
     if (earlier != null && earlier != vote.candidate()) {
-      model.rejectEvent(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(earlier, vote));
+      model.rejectEvent(node, SubCase.TWO_CANDIDATES, formatVotes(earlier, vote));
     }
     if (node.vote.durable != null
         && !node.vote.durable.coversVote(vote)
         && !mayHaveBeenReplaced(model, node, vote)) {
       model.rejectEvent(
           node,
-          Rule.VOTE_BEFORE_DURABLE,
-          action + "-before-durable",
+          notDurable,
           "acted on " + vote + ", but its last durability notice is for " + node.vote.durable);
     }
     node.promises.raiseVote(vote);
@@ -223,7 +223,7 @@ public final class VoteRules {
   private static void checkLostVote(Model model, NodeState node, Vote vote) {
     Integer lost = node.disk.lostVotes.get(vote.term());
     if (lost != null && lost != vote.candidate() && canLostVoteWin(model, node, vote)) {
-      model.rejectEvent(node, Rule.DOUBLE_VOTE, "two-candidates", formatVotes(lost, vote));
+      model.rejectEvent(node, SubCase.TWO_CANDIDATES, formatVotes(lost, vote));
     }
   }
 
@@ -310,19 +310,19 @@ public final class VoteRules {
         committed = model.history.getCommonPrefix(committed, node.disk.lostCommit);
       }
       Entry owed = model.history.getCommonPrefix(node.disk.lostAcknowledged, committed);
-      checkCandidateLog(model, node, candidate, request, owed, "voted-before-catch-up");
+      checkCandidateLog(model, node, candidate, request, owed, SubCase.VOTED_BEFORE_CATCH_UP);
     }
   }
 
   private static void checkCandidateLog(
-      Model model, NodeState node, int candidate, Message request, Entry owed, String cause) {
+      Model model, NodeState node, int candidate, Message request, Entry owed, SubCase subCase) {
     boolean carriesLogTerm = request.logTerm() != 0 || request.index() == 0;
+    model.recordPrecondition(subCase.getPrecondition(), carriesLogTerm && owed.index > 0);
     if (carriesLogTerm
         && isBehind(request.logTerm(), request.index(), owed.term.number, owed.index)) {
       model.rejectEvent(
           node,
-          Rule.VOTE_FOR_STALE_LOG,
-          cause,
+          subCase,
           "voted in term "
               + request.term()
               + " for "

@@ -1,11 +1,11 @@
 package io.crashpoint.model.state;
 
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.trace.NodeSet;
 
 /** A broken rule that is not yet attributed to an event. */
-public record Defect(Rule rule, String cause, String message) {
+public record Defect(SubCase subCase, String message) {
   /** Attributes this defect to the current event of {@code node}. */
   public Violation createViolation(NodeState node, Comparison data, Comparison voters) {
     return createViolation(node.id, node.incarnation, node.sequence, data, voters);
@@ -21,12 +21,12 @@ public record Defect(Rule rule, String cause, String message) {
   public Violation createViolation(
       int node, int incarnation, long sequence, Comparison data, Comparison voters) {
     return new Violation(
-        rule,
+        subCase.getRule(),
         node,
         incarnation,
         sequence,
         NodeSet.formatNode(node) + " " + message,
-        cause,
+        subCase.getId(),
         data.answer(),
         voters.answer(),
         data.expected().toString(),

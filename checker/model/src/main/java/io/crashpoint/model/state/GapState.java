@@ -1,6 +1,7 @@
 package io.crashpoint.model.state;
 
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +74,7 @@ public final class GapState {
   public boolean onlyRecoveryMayBeHidden;
 
   /** The action that implied the end of this incarnation's recovery, which a gap may hide. */
-  public @Nullable String actionImplyingRecovery;
+  public @Nullable SubCase actionImplyingRecovery;
 
   /** Set while the incarnation is known not to have acknowledged or voted. */
   public @Nullable Restart restart;

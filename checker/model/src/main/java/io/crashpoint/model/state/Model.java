@@ -4,10 +4,13 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.UnverifiedCommit;
 import io.crashpoint.model.claim.UnverifiedVote;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +64,7 @@ public final class Model {
   public final List<String> undecidedReasons = new ArrayList<>();
 
   private final Set<Rule> enabledRules;
+  private final Set<Precondition> preconditions = EnumSet.noneOf(Precondition.class);
 
   public Model(
       ProtocolProfile profile,
@@ -89,9 +93,25 @@ public final class Model {
     return complete ? history.findDefined(index, term) : history.assumeEntry(index, term);
   }
 
+  /** Records that a check is about to compare known values. */
+  public void recordPrecondition(Precondition precondition) {
+    recordPrecondition(precondition, true);
+  }
+
+  /** What an adapter reports above its claim level turns on no check. */
+  public void recordPrecondition(Precondition precondition, boolean reached) {
+    if (reached && profile.claimLevel().includes(precondition.getRequiredLevel())) {
+      preconditions.add(precondition);
+    }
+  }
+
+  public Set<Precondition> getPreconditions() {
+    return EnumSet.copyOf(preconditions);
+  }
+
   /** Rejects the current event of {@code node}; {@code message} continues the node's name. */
-  public void rejectEvent(NodeState node, Rule rule, String cause, String message) {
-    rejectEvent(node, new Defect(rule, cause, message), Comparison.UNKNOWN, Comparison.UNKNOWN);
+  public void rejectEvent(NodeState node, SubCase subCase, String message) {
+    rejectEvent(node, new Defect(subCase, message), Comparison.UNKNOWN, Comparison.UNKNOWN);
   }
 
   public void rejectEvent(NodeState node, Defect defect, Comparison data, Comparison voters) {

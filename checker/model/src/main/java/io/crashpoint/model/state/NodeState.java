@@ -1,5 +1,6 @@
 package io.crashpoint.model.state;
 
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
@@ -161,7 +162,7 @@ public final class NodeState {
   /**
    * Ends a recovery whose end a gap hides; only the lower bounds that a restart keeps are known.
    */
-  public void assumeRecovered(History history, String action) {
+  public void assumeRecovered(History history, SubCase action) {
     startServing(promises.vote.term());
     log.commit = history.root;
     log.adoptedSnapshot = history.root;

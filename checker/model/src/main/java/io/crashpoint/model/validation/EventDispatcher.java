@@ -1,6 +1,7 @@
 package io.crashpoint.model.validation;
 
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.rules.AcknowledgementRules;
 import io.crashpoint.model.rules.ClientRules;
@@ -40,18 +41,18 @@ final class EventDispatcher {
     } else if (event instanceof Event.ClientCalled call) {
       ClientRules.recordCall(model, node, call);
     } else if (event instanceof Event.WriteAcknowledged write) {
-      LifecycleRules.requireRecovered(model, node, "served");
+      LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
       ClientRules.checkWrite(model, node, write);
     } else if (event instanceof Event.ReadAnswered read) {
-      LifecycleRules.requireRecovered(model, node, "served");
+      LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
       ClientRules.checkRead(model, node, read);
     } else if (event instanceof Event.ClientFailed failed) {
       node.apply.readBounds.remove(failed.callId());
     } else if (event instanceof Event.VoterChangeAcknowledged change) {
-      LifecycleRules.requireRecovered(model, node, "served");
+      LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
       ClientRules.checkVoterChange(model, node, change.configuration());
     } else if (event instanceof Event.BecameLeader leader) {
-      LifecycleRules.requireRecovered(model, node, "led");
+      LifecycleRules.requireRecovered(model, node, SubCase.LED_IN_RECOVERY);
       ElectionRules.checkElection(model, node, leader.term());
     } else if (event instanceof Event.Recovered recovered) {
       LifecycleRules.checkRecovered(model, node, recovered.state());
@@ -106,15 +107,16 @@ final class EventDispatcher {
       MembershipRules.checkConfiguration(model, node);
     }
     switch (message.kind()) {
-      case PRE_VOTE_REQUEST -> LifecycleRules.requireRecovered(model, node, "campaigned");
+      case PRE_VOTE_REQUEST ->
+          LifecycleRules.requireRecovered(model, node, SubCase.CAMPAIGNED_IN_RECOVERY);
       case VOTE_REQUEST -> {
-        LifecycleRules.requireRecovered(model, node, "campaigned");
+        LifecycleRules.requireRecovered(model, node, SubCase.CAMPAIGNED_IN_RECOVERY);
         VoteRules.checkCampaign(model, node, message);
         node.raiseTerm(message.term());
       }
       case PRE_VOTE_RESPONSE, VOTE_RESPONSE -> {
         if (message.success()) {
-          LifecycleRules.requireRecovered(model, node, "voted");
+          LifecycleRules.requireRecovered(model, node, SubCase.VOTED_IN_RECOVERY);
         }
         if (message.success() && message.kind() == Message.Kind.VOTE_RESPONSE) {
           VoteRules.checkGrant(model, node, receiver, message);
@@ -122,13 +124,13 @@ final class EventDispatcher {
         }
       }
       case APPEND_REQUEST, HEARTBEAT -> {
-        LifecycleRules.requireRecovered(model, node, "led");
+        LifecycleRules.requireRecovered(model, node, SubCase.LED_IN_RECOVERY);
         ElectionRules.checkLeaderMessage(model, node, message);
         node.raiseTerm(message.term());
       }
       default -> {
         if (AcknowledgementRules.isAcknowledgement(message)) {
-          LifecycleRules.requireRecovered(model, node, "acknowledged");
+          LifecycleRules.requireRecovered(model, node, SubCase.ACKNOWLEDGED_IN_RECOVERY);
           node.raiseTerm(message.term());
           AcknowledgementRules.checkSent(model, node, receiver, message);
         }

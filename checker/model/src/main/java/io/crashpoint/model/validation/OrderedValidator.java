@@ -3,7 +3,7 @@ package io.crashpoint.model.validation;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
-import io.crashpoint.model.rules.ClientRules;
+import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
 import io.crashpoint.trace.ClaimLevel;
@@ -130,7 +130,7 @@ public final class OrderedValidator implements EventSink {
             .filter(
                 violation ->
                     violation.equals(violationBeforeGap)
-                        || violation.cause().equals(ClientRules.COMPLETED_OPERATION_MISSING))
+                        || violation.cause().equals(SubCase.COMPLETED_OPERATION_MISSING.getId()))
             .toList();
     return proven.isEmpty() || unordered.verdict() == Verdict.VIOLATION
         ? unordered

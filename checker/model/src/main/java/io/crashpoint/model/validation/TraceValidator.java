@@ -7,6 +7,7 @@ import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.outcome.OutcomeModel;
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.partial.TraceCoverage;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a trace against the protocol model, one event at a time. Not thread-safe. */
@@ -92,6 +94,10 @@ public final class TraceValidator implements EventSink {
     }
     state.sequence = sequence;
     state.counters.eventCount++;
+    model.recordPrecondition(
+        Precondition.INPUT_IN_RECOVERY,
+        state.phase == NodeState.Phase.RECOVERING
+            && (event instanceof Event.MessageReceived || event instanceof Event.ClientCalled));
     model.history.captureRecorded |= event instanceof Event.SnapshotCaptured;
     try {
       if (outcomes == null) {
@@ -193,6 +199,16 @@ public final class TraceValidator implements EventSink {
 
   boolean isComplete() {
     return model.complete;
+  }
+
+  /** Records that a check of the simulator has reached the point at which it can fail. */
+  public void recordPrecondition(Precondition precondition) {
+    model.recordPrecondition(precondition);
+  }
+
+  /** Returns the preconditions that the trace has reached. */
+  public Set<Precondition> getPreconditions() {
+    return model.getPreconditions();
   }
 
   public @Nullable Violation getFirstViolation() {

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -25,6 +26,7 @@ final class CleanupCheck {
   private final TraceValidator validator;
   private final LivenessCheck liveness;
   private final FaultMonitor faults;
+  private final long initialVoters;
 
   CleanupCheck(
       RunContext context, Cluster cluster, TraceValidator validator, LivenessCheck liveness) {
@@ -32,10 +34,14 @@ final class CleanupCheck {
     this.validator = validator;
     this.liveness = liveness;
     faults = new FaultMonitor(context, cluster);
+    initialVoters = context.scenario().settings().getInitialVoters();
   }
 
   void checkCleanup() {
     Configuration saved = validator.getSavedConfiguration();
+    if (cluster.hasCapability(Capability.AUTOMATIC_JOINT_EXIT) && saved.voters() != initialVoters) {
+      validator.recordPrecondition(Precondition.JOINT_EXIT);
+    }
     if (saved.outgoingVoters() != 0 && cluster.hasCapability(Capability.AUTOMATIC_JOINT_EXIT)) {
       requireJointExit(saved);
     }
@@ -47,8 +53,12 @@ final class CleanupCheck {
 
   /** The writes of the wait may delete further files, so only the present ones count. */
   private void requireClosedFiles(ClusterNode node, SimulatedDisk disk) {
+    if (!cluster.hasCapability(Capability.CLOSES_DELETED_FILES) || !faults.isFaultFree()) {
+      return;
+    }
+    validator.recordPrecondition(Precondition.CLOSED_DELETED_FILES);
     List<String> paths = new ArrayList<>(disk.listUnlinkedOpenPaths());
-    if (paths.isEmpty() || !cluster.hasCapability(Capability.CLOSES_DELETED_FILES)) {
+    if (paths.isEmpty()) {
       return;
     }
     long timeoutMicros = liveness.bounds.getBoundMicros();

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.recording;
 
 import io.crashpoint.model.NodeView;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ClusterSettings;
@@ -18,6 +19,7 @@ import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what makes a run full-size, and notes the situations that it reaches. */
@@ -322,6 +324,11 @@ public final class RunStatistics {
   /** Returns the {@link Situation#getBit} of each situation reached. */
   public long getSituations() {
     return situations;
+  }
+
+  /** Returns the preconditions of the checks that the run has reached. */
+  public Set<Precondition> getPreconditions() {
+    return validator.getPreconditions();
   }
 
   public void setUndecidedStall(String description) {

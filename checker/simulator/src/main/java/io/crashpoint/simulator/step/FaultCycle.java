@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.disk.ResourceUsage;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.Nodes;
@@ -330,11 +331,15 @@ final class FaultCycle {
 
   private @Nullable FailureCause findGrowth(ClusterNode node, boolean snapshotRequested) {
     LogRetention retention = node.isRecovering() ? null : findRetention(node);
-    return retention == null
-        ? null
-        : histories
-            .get(node.getId())
-            .findGrowth(retention, snapshotRequested, findSnapshotInterval(node));
+    if (retention == null) {
+      return null;
+    }
+    int snapshotInterval = findSnapshotInterval(node);
+    recorder.getValidator().recordPrecondition(Precondition.FAULT_CYCLE);
+    if (snapshotInterval > 0 && !snapshotRequested) {
+      recorder.getValidator().recordPrecondition(Precondition.BOUNDED_LOG);
+    }
+    return histories.get(node.getId()).findGrowth(retention, snapshotRequested, snapshotInterval);
   }
 
   /** Returns null if {@code node} is down, or its target declares no retention. */

@@ -1,6 +1,8 @@
 package io.crashpoint.simulator.workload;
 
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class ReplayCheck implements IncarnationHost {
   private final RunContext context;
   private final Cluster cluster;
+  private final TraceValidator validator;
   private final RunContext replayContext;
   private final Incarnation replay;
   private final Map<Long, Long> digestsByIndex = new HashMap<>();
@@ -34,7 +37,8 @@ public final class ReplayCheck implements IncarnationHost {
   private @Nullable FailureCause replayFailure;
 
   /** Starts to check the nodes of {@code cluster}, whose target must have a workload. */
-  public ReplayCheck(RunContext context, Cluster cluster) {
+  public ReplayCheck(RunContext context, Cluster cluster, TraceValidator validator) {
+    this.validator = validator;
     this.context = context;
     this.cluster = cluster;
     replayContext =
@@ -97,6 +101,7 @@ public final class ReplayCheck implements IncarnationHost {
     if (isDigestPending(observation)) {
       runInReplay(() -> {});
     }
+    validator.recordPrecondition(Precondition.WORKLOAD_REPLAY);
     String problem = describeProblem(observation);
     if (isDigestPending(observation)) {
       String stall = "the replay of the committed commands did not finish an operation";

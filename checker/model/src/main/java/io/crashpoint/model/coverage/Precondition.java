@@ -1,0 +1,102 @@
+package io.crashpoint.model.coverage;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.trace.ClaimLevel;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a run must reach before a check can fail. A check records its precondition where it compares
+ * known values, so a correct library reaches it too. A check whose precondition no run reached has
+ * tested nothing.
+ */
+public enum Precondition {
+  // The model's checks. Each SubCase names one.
+  APPEND(ClaimLevel.LOG, "an appended entry"),
+  DURABILITY_NOTICE(ClaimLevel.LOG, "a durability notice for the log"),
+  TRUNCATION(ClaimLevel.LOG, "a truncation of the log"),
+  ACKNOWLEDGEMENT(ClaimLevel.LOG, "an acknowledgement of entries to their leader"),
+  LEADER_COMMIT(ClaimLevel.LOG, "a leader's commit"),
+  FOLLOWER_COMMIT(ClaimLevel.LOG, "a follower's commit"),
+  APPLY(ClaimLevel.STATE_MACHINE, "an applied command"),
+  WRITE_REPLY(ClaimLevel.STATE_MACHINE, "an acknowledged write"),
+  REFUSAL(ClaimLevel.STATE_MACHINE, "a write that the library refused as having no effect"),
+  READ_AFTER_REPLY(ClaimLevel.STATE_MACHINE, "a read that began after an acknowledged write"),
+  ELECTION(ClaimLevel.LEADERS, "an election"),
+  ELECTION_QUORUM(ClaimLevel.LOG, "an election with known voters"),
+  ELECTION_AFTER_COMMIT(ClaimLevel.LOG, "an election after a commit"),
+  APPOINTMENT(ClaimLevel.MESSAGES, "a coordinator's appointment of a node that had voted"),
+  REPLICATION(ClaimLevel.LOG, "a leader's append request or heartbeat"),
+  STORED_VOTE(ClaimLevel.LOG, "a durability notice for a term and a vote"),
+  VOTE(ClaimLevel.MESSAGES, "a vote"),
+  VOTE_REQUEST(ClaimLevel.LOG, "a vote request that describes a log"),
+  GRANT_WITH_LOG(ClaimLevel.LOG, "a vote for a peer by a node with durable entries"),
+  VOTE_AFTER_DISK_LOSS(
+      ClaimLevel.LOG, "a vote by a node that lost acknowledged entries with its disk"),
+  VOTERS_IN_USE(ClaimLevel.LOG, "a message of a node with known voters"),
+  VOTER_CHANGE(ClaimLevel.LOG, "a leader's append of other voters"),
+  VOTER_CHANGE_ON_APPLY(ClaimLevel.LOG, "a commit of voters that take effect on apply"),
+  CAMPAIGN_ON_APPLY(ClaimLevel.LOG, "a campaign with voters that take effect on apply"),
+  APPLIED_CONFIGURATION(ClaimLevel.VOTERS, "a configuration that two nodes applied"),
+  VOTER_CHANGE_REPLY(ClaimLevel.VOTERS, "an acknowledged voter change"),
+  SNAPSHOT_CONTENT(ClaimLevel.STATE_MACHINE, "a saved snapshot of a captured state"),
+  SNAPSHOT_METADATA(ClaimLevel.LOG, "a saved snapshot with its voters"),
+  INSTALL_START(ClaimLevel.LOG, "the start of an install"),
+  INSTALL_END(ClaimLevel.LOG, "a finished install"),
+  RESTORE(ClaimLevel.STATE_MACHINE, "a running node's restore of a snapshot"),
+  RUNNING_NODE(ClaimLevel.STATE_MACHINE, "a node that finished its recovery"),
+  RESTART(ClaimLevel.STATE_MACHINE, "a restart"),
+  INPUT_IN_RECOVERY(ClaimLevel.STATE_MACHINE, "a message or a client call during a recovery"),
+  RECOVERED_LOG(ClaimLevel.STATE_MACHINE, "a recovery of log entries"),
+  RECOVERED_HISTORY(ClaimLevel.LOG, "a recovery of entries that the node had reported"),
+  RECOVERED_SNAPSHOT(ClaimLevel.STATE_MACHINE, "a recovery of a snapshot"),
+  RECOVERED_SNAPSHOT_METADATA(
+      ClaimLevel.LOG, "a recovery of a snapshot that the node had reported"),
+  RECOVERY_AFTER_ACKNOWLEDGEMENT(ClaimLevel.MESSAGES, "a recovery after an acknowledgement"),
+  RECOVERY_AFTER_NOTICE(ClaimLevel.LOG, "a recovery after a durability notice"),
+  RECOVERY_AFTER_VOTE(ClaimLevel.MESSAGES, "a recovery after a vote"),
+  RECOVERY_AFTER_VOTER_CHANGE(ClaimLevel.VOTERS, "a recovery of changed voters"),
+
+  // The simulator's checks, which end an incarnation with a failure.
+  WORKLOAD_REPLAY(Rule.WRONG_WORKLOAD_STATE, "a comparison of a workload's state with its replay"),
+  JOINT_EXIT(Rule.NO_PROGRESS, "changed voters at the end of a run"),
+  CLOSED_DELETED_FILES(Rule.RESOURCE_LEAK, "a member without faults at the end of a run"),
+  FAULT_CYCLE(Rule.RESOURCE_LEAK, "a repeated fault cycle"),
+  BOUNDED_LOG(Rule.RESOURCE_LEAK, "a repeated fault cycle with automatic snapshots");
+
+  private final ClaimLevel requiredLevel;
+  private final @Nullable Rule simulatorRule;
+  private final String description;
+
+  Precondition(ClaimLevel requiredLevel, String description) {
+    this.requiredLevel = requiredLevel;
+    simulatorRule = null;
+    this.description = description;
+  }
+
+  Precondition(Rule simulatorRule, String description) {
+    requiredLevel = ClaimLevel.STATE_MACHINE;
+    this.simulatorRule = simulatorRule;
+    this.description = description;
+  }
+
+  /** Returns the stable name that reports use, such as "leader-commit". */
+  public String getId() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  /** Returns the lowest claim level at which an adapter reports what the check needs. */
+  public ClaimLevel getRequiredLevel() {
+    return requiredLevel;
+  }
+
+  /** Returns the rule of a check that the simulator makes; null for a check of the model. */
+  public @Nullable Rule getSimulatorRule() {
+    return simulatorRule;
+  }
+
+  /** Returns a noun phrase, such as "a leader's commit". */
+  public String getDescription() {
+    return description;
+  }
+}

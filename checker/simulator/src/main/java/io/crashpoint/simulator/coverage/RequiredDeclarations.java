@@ -1,0 +1,93 @@
+package io.crashpoint.simulator.coverage;
+
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.Target;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.ProtocolProfile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Says which declarations of a target turn each check on. */
+final class RequiredDeclarations {
+  private final Target target;
+  private final boolean hasWorkload;
+  private final ProtocolProfile profile;
+  private final NodeSettings defaultSettings;
+
+  RequiredDeclarations(LoadedTarget loadedTarget) {
+    target = loadedTarget.getTarget();
+    hasWorkload = loadedTarget.getWorkload() != null;
+    profile = target.getProtocolProfile();
+    SortedMap<String, String> library = new TreeMap<>();
+    target.getSettingChoices().forEach((name, choices) -> library.put(name, choices.get(0)));
+    defaultSettings = Settings.SIMPLEST.createNodeSettings(library);
+  }
+
+  /** Returns false for a check of a design that the target does not have. */
+  boolean isApplicable(Precondition precondition) {
+    boolean appointed = profile.leaderElection() == ProtocolProfile.LeaderElection.BY_COORDINATOR;
+    return switch (precondition) {
+      case APPOINTMENT -> appointed;
+      case VOTE_REQUEST, GRANT_WITH_LOG, VOTE_AFTER_DISK_LOSS -> !appointed;
+      case VOTER_CHANGE_ON_APPLY, CAMPAIGN_ON_APPLY ->
+          profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPLY;
+      case APPLIED_CONFIGURATION -> profile.claimLevel() != ClaimLevel.LOG;
+      case JOINT_EXIT -> profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
+      case WORKLOAD_REPLAY -> hasWorkload;
+      default -> true;
+    };
+  }
+
+  /** Returns what the target would have to declare for the check; nothing if the check is on. */
+  List<String> listMissing(Precondition precondition) {
+    Stream<String> missing =
+        switch (precondition) {
+          case READ_AFTER_REPLY -> listMissing(Capability.LINEARIZABLE_READS);
+          case VOTE_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
+          case JOINT_EXIT -> listMissing(Capability.AUTOMATIC_JOINT_EXIT);
+          case CLOSED_DELETED_FILES -> listMissing(Capability.CLOSES_DELETED_FILES);
+          case FAULT_CYCLE -> listMissingRetention();
+          case BOUNDED_LOG ->
+              concatenate(
+                  listMissing(ClaimLevel.LOG),
+                  listMissing(Capability.BOUNDED_LOG),
+                  listMissingRetention());
+          default -> Stream.empty();
+        };
+    return concatenate(listMissing(precondition.getRequiredLevel()), missing).toList();
+  }
+
+  private Stream<String> listMissing(Capability... capabilities) {
+    return Arrays.stream(capabilities)
+        .filter(capability -> !target.getCapabilities().contains(capability))
+        .map(Capability::name);
+  }
+
+  private Stream<String> listMissing(ClaimLevel level) {
+    return listUnless(profile.claimLevel().includes(level), "claim level " + level);
+  }
+
+  private Stream<String> listMissingRetention() {
+    return listUnless(target.getLogRetention(defaultSettings) != null, "getLogRetention");
+  }
+
+  private static Stream<String> listUnless(boolean declared, String declaration) {
+    return declared ? Stream.empty() : Stream.of(declaration);
+  }
+
+  @SafeVarargs
+  private static Stream<String> concatenate(Stream<String>... streams) {
+    Stream<String> result = Stream.empty();
+    for (Stream<String> stream : streams) {
+      result = Stream.concat(result, stream);
+    }
+    return result;
+  }
+}
