@@ -80,9 +80,11 @@ final class CoordinatorCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(ledger::close));
       System.out.println(
           "listening on " + coordinator.getUrl() + "; the tokens are in " + directory);
-      Thread.currentThread().join();
+      System.err.println("error: " + coordinator.waitUntilCycleHangs());
+      // Closing the ledger would wait for that cycle.
+      Runtime.getRuntime().halt(ExitStatus.UNDECIDED);
     }
-    return ExitStatus.PASS;
+    return ExitStatus.UNDECIDED;
   }
 
   /** A coordinator may start during a failover, or too slowly for its first connection. */

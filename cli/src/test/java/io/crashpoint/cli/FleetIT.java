@@ -262,6 +262,10 @@ final class FleetIT {
     Launcher launcher =
         new Launcher(directory, Map.of("CRASHPOINT_TOKEN", token, "JAVA_OPTS", "-Draft.mode=fast"));
     assertThat(launcher.runCommand(arguments).assertStatus(2).errors()).contains("[raft.mode]");
+
+    new Launcher(directory, Map.of("CRASHPOINT_TOKEN", token, "JAVA_OPTS", "-Dteam.setting=1"))
+        .runCommand("check", config, "--coordinator", urls)
+        .assertStatus(0);
   }
 
   @Test

@@ -160,7 +160,7 @@ final class StoreFaultCheck {
           .submitCampaign(
               lease.campaignId(),
               "another checker",
-              new Submission("", new byte[0], List.of(), Map.of(), 0, null, 1, plan));
+              new Submission("", new byte[0], List.of(), Map.of(), 0, null, 1, Map.of(), plan));
       Completion completion =
           new Completion(lease, new TaskResult(new byte[0], new byte[0], 1, false), null, null);
       List<ProcessHandle> senders = listWalSenders(findPrimary());

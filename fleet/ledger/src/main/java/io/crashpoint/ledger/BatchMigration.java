@@ -149,7 +149,7 @@ final class BatchMigration {
                 convertOutcome(Codec.decodeValue(storedOutcome.get(), JsonNode.class)));
     transaction.executeUpdate(
         "UPDATE campaign SET labels = ?, stop_cause = ? WHERE id = ?",
-        Codec.encodeValue(new CampaignTable.Labels(labels)),
+        Codec.encodeValue(new CampaignTable.StringMap(labels)),
         storedOutcome.isEmpty()
             ? "an earlier release of Crashpoint ran it, and stored its results without a report"
             : "",

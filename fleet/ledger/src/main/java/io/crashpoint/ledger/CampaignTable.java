@@ -26,8 +26,8 @@ public final class CampaignTable {
    */
   private static final long UPLOAD_RETENTION_MILLIS = 3_600_000;
 
-  /** The stored form of {@link Submission#labels}. */
-  record Labels(Map<String, String> values) {}
+  /** The stored form of {@link Submission#labels} and {@link Submission#systemProperties}. */
+  record StringMap(Map<String, String> values) {}
 
   private final Database database;
   private final String currentMillis;
@@ -79,8 +79,8 @@ public final class CampaignTable {
           }
           transaction.executeUpdate(
               """
-          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule)
-          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?)
+          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties)
+          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?, ?)
           """
                   .formatted(currentMillis),
               id,
@@ -89,8 +89,9 @@ public final class CampaignTable {
               submission.priority(),
               timeLimit == null ? 0 : Math.max(1, timeLimit.toMillis()),
               submission.heapBytesPerTask(),
-              Codec.encodeValue(new Labels(submission.labels())),
-              Codec.encodeValue(new CampaignSchedule()));
+              Codec.encodeValue(new StringMap(submission.labels())),
+              Codec.encodeValue(new CampaignSchedule()),
+              Codec.encodeValue(new StringMap(submission.systemProperties())));
           transaction.executeUpdate(
               "INSERT INTO specification VALUES (?, ?)", id, submission.specification());
           transaction.executeUpdate("INSERT INTO merge_result (campaign_id) VALUES (?)", id);
@@ -165,7 +166,7 @@ public final class CampaignTable {
     return new CampaignStatus(
         row.getString("id"),
         row.getString("checker_id"),
-        Codec.decodeValue(row.getBytes("labels"), Labels.class).values(),
+        Codec.decodeValue(row.getBytes("labels"), StringMap.class).values(),
         row.getInt("priority"),
         CampaignState.valueOf(row.getString("state")),
         row.getString("stop_cause"),

@@ -1,9 +1,12 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's only request to the scheduler: it is the heartbeat, delivers results and asks for
@@ -19,6 +22,8 @@ public final class Exchange {
    * @param freeThreadCount how many more tasks would start at once
    * @param waitMillis how long the coordinator may wait for a task before it answers
    * @param campaigns what the worker knows of each campaign, by its id
+   * @param pinnedProperties the system properties of its executor JVM if that is too new to be
+   *     replaced; a worker with tasks then gets none with other properties
    * @param leaving whether this is the worker's last request, which ends its leases
    */
   public record Request(
@@ -29,6 +34,7 @@ public final class Exchange {
       int freeThreadCount,
       long waitMillis,
       Map<String, CampaignReport> campaigns,
+      @Nullable Map<String, String> pinnedProperties,
       boolean leaving) {
     public Request {
       if (workerId.isEmpty() || workerId.length() > 100 || freeThreadCount < 0) {
@@ -38,7 +44,29 @@ public final class Exchange {
       workerId = Transaction.sanitizeText(workerId);
       completions = List.copyOf(completions);
       heldTasks = List.copyOf(heldTasks);
-      campaigns = Map.copyOf(campaigns);
+      campaigns = Collections.unmodifiableMap(new TreeMap<>(campaigns));
+    }
+
+    /** Creates a request without {@code pinnedProperties}. */
+    public Request(
+        String workerId,
+        long sequence,
+        List<Completion> completions,
+        List<HeldTask> heldTasks,
+        int freeThreadCount,
+        long waitMillis,
+        Map<String, CampaignReport> campaigns,
+        boolean leaving) {
+      this(
+          workerId,
+          sequence,
+          completions,
+          heldTasks,
+          freeThreadCount,
+          waitMillis,
+          campaigns,
+          null,
+          leaving);
     }
   }
 

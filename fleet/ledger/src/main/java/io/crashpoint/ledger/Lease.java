@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.Task;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -12,6 +13,8 @@ import java.util.Objects;
  *
  * @param attempt counts from 1
  * @param heapBytes how much of the worker's heap it needs
+ * @param systemProperties see {@link io.crashpoint.task.Submission}; a spool file of release 0.4.0
+ *     lacks them
  * @param failedSteps those that it must skip; a spool file of release 0.3.0 lacks them
  * @param minRunCount the runs that earlier attempts may have made, before which it must not stop
  */
@@ -20,6 +23,7 @@ public record Lease(
     Task task,
     int attempt,
     long heapBytes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> systemProperties,
     @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailedStep> failedSteps,
     int minRunCount) {
   /** The {@link #heapBytes} of an attempt that has its JVM to itself. */
@@ -28,11 +32,12 @@ public record Lease(
   public Lease {
     CampaignTable.checkId(campaignId);
     Objects.requireNonNull(task.input(), "task.input");
+    Objects.requireNonNull(systemProperties, "systemProperties");
     failedSteps = List.copyOf(failedSteps);
   }
 
   public Lease(String campaignId, Task task, int attempt, long heapBytes) {
-    this(campaignId, task, attempt, heapBytes, List.of(), 0);
+    this(campaignId, task, attempt, heapBytes, Map.of(), List.of(), 0);
   }
 
   public TaskKey getKey() {

@@ -53,12 +53,19 @@ final class LeaseAllocator {
     long threadCount =
         workers.freeThreadCount()
             + campaigns.stream().mapToLong(campaign -> campaign.leasedCount).sum();
-    leaseTasks(sessions);
+    leaseTasks(sessions, /* fallback= */ false);
+    leaseTasks(sessions, /* fallback= */ true);
     preemptTasks(sessions, threadCount);
     OpenTask.saveTasks(transaction, changedTasks);
   }
 
-  private void leaseTasks(List<WorkerSession> sessions) throws SQLException {
+  /**
+   * Each iteration grants a lease, skips one of the finitely many queued tasks, or removes a
+   * campaign. A series has no end, so its task is created only for a worker that accepts it.
+   *
+   * @param fallback see {@link WorkerSession#acceptsProperties}
+   */
+  private void leaseTasks(List<WorkerSession> sessions, boolean fallback) throws SQLException {
     Set<WorkerSession> freeSessions =
         sessions.stream()
             .filter(session -> session.countFreeThreads() > 0)
@@ -66,7 +73,8 @@ final class LeaseAllocator {
     long maxCount =
         Math.min(
             MAX_LEASE_COUNT,
-            freeSessions.stream().mapToLong(WorkerSession::countFreeThreads).sum());
+            changedTasks.size()
+                + freeSessions.stream().mapToLong(WorkerSession::countFreeThreads).sum());
     List<RunningCampaign> candidates = new ArrayList<>(campaigns);
     Comparator<RunningCampaign> leaseOrder =
         Comparator.comparing(this::isInBackoff)
@@ -76,14 +84,14 @@ final class LeaseAllocator {
             .thenComparingLong(campaign -> campaign.schedule.leasedAt);
     while (changedTasks.size() < maxCount && !candidates.isEmpty()) {
       RunningCampaign campaign = Collections.min(candidates, leaseOrder);
-
-      campaign.mergeQueued = false;
-      OpenTask task = takeTask(campaign, maxCount);
+      List<WorkerSession> suitableSessions = listSuitableWorkers(campaign, freeSessions, fallback);
+      OpenTask task = suitableSessions.isEmpty() ? null : takeTask(campaign, maxCount);
       if (task == null) {
         candidates.remove(campaign);
         continue;
       }
-      WorkerSession session = chooseWorker(campaign, task, freeSessions);
+      campaign.mergeQueued = false;
+      WorkerSession session = chooseWorker(campaign, task, suitableSessions);
       if (session != null) {
         grantLease(campaign, task, session);
         freeSessions.remove(session);
@@ -128,16 +136,31 @@ final class LeaseAllocator {
     return new OpenTask(key, Objects.requireNonNull(schedule.seriesInput), true);
   }
 
+  private int countHealthyWorkers(RunningCampaign campaign) {
+    return workers.workerCount() - campaign.schedule.faultNumbersByWorker.size();
+  }
+
+  private List<WorkerSession> listSuitableWorkers(
+      RunningCampaign campaign, Set<WorkerSession> freeSessions, boolean fallback) {
+    return freeSessions.stream()
+        .filter(
+            session ->
+                countHealthyWorkers(campaign) <= 0
+                    || !campaign.schedule.faultNumbersByWorker.containsKey(session.getWorkerId()))
+        .filter(session -> session.acceptsProperties(campaign.systemProperties, fallback))
+        .limit(CANDIDATE_COUNT)
+        .toList();
+  }
+
   /** Prefers a worker that has the campaign open, because it has compiled the target's code. */
   private @Nullable WorkerSession chooseWorker(
-      RunningCampaign campaign, OpenTask task, Set<WorkerSession> freeSessions) {
-    Set<String> faultyIds = campaign.schedule.faultNumbersByWorker.keySet();
-    int healthyCount = workers.workerCount() - faultyIds.size();
-    return freeSessions.stream()
-        .filter(session -> healthyCount <= 0 || !faultyIds.contains(session.getWorkerId()))
-        .filter(session -> healthyCount <= 1 || !session.getWorkerId().equals(task.avoidedWorkerId))
-        .limit(CANDIDATE_COUNT)
-        .min(Comparator.comparing(session -> !session.hasOpened(task.key.campaignId())))
+      RunningCampaign campaign, OpenTask task, List<WorkerSession> suitableSessions) {
+    return suitableSessions.stream()
+        .filter(
+            session ->
+                countHealthyWorkers(campaign) <= 1
+                    || !session.getWorkerId().equals(task.avoidedWorkerId))
+        .min(Comparator.comparing(session -> !session.hasOpened(campaign.id)))
         .orElse(null);
   }
 
@@ -158,6 +181,7 @@ final class LeaseAllocator {
             task.failureCount == OpenTask.MAX_FAILURE_COUNT - 1
                 ? Lease.WHOLE_HEAP
                 : campaign.heapBytesPerTask,
+            campaign.systemProperties,
             task.failedSteps,
             task.minRunCount));
     if (task.minRunCount != Exchange.HeldTask.ALL_RUNS
@@ -195,6 +219,7 @@ final class LeaseAllocator {
           if (campaign.leasedCount - campaign.stoppingCount > allowedCount
               && task.key.campaignId().equals(campaign.id)
               && !session.request.leaving()
+              && session.request.pinnedProperties() == null
               && !campaign.schedule.hasSearchEnded()) {
             task.stopping = true;
             campaign.stoppingCount++;

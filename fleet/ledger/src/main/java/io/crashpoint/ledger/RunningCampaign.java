@@ -32,6 +32,7 @@ final class RunningCampaign {
   final String id;
   final int priority;
   final long heapBytesPerTask;
+  final Map<String, String> systemProperties;
   final CampaignSchedule schedule;
   int leasedCount;
   int queuedCount;
@@ -58,6 +59,11 @@ final class RunningCampaign {
     timeLimitMillis = row.getLong(4) == 0 ? Long.MAX_VALUE : row.getLong(4);
     storedSchedule = row.getBytes(5);
     schedule = Codec.decodeValue(storedSchedule, CampaignSchedule.class);
+    byte[] properties = row.getBytes(6);
+    systemProperties =
+        properties == null
+            ? Map.of()
+            : Codec.decodeValue(properties, CampaignTable.StringMap.class).values();
   }
 
   /** Returns the running campaigns of {@code checkerId} by id, oldest first. */
@@ -66,7 +72,7 @@ final class RunningCampaign {
     Map<String, RunningCampaign> campaigns = new LinkedHashMap<>();
     transaction
         .queryRows(
-            "SELECT id, priority, heap_bytes, time_limit_millis, schedule FROM campaign WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
+            "SELECT id, priority, heap_bytes, time_limit_millis, schedule, system_properties FROM campaign WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
             row -> new RunningCampaign(transaction, currentMillis, row),
             checkerId)
         .forEach(campaign -> campaigns.put(campaign.id, campaign));

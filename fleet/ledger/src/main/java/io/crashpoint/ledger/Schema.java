@@ -98,6 +98,9 @@ final class Schema {
           """
           UPDATE campaign SET submission_key = id, reported_at = NULL
           WHERE state IN ('FAILED', 'ROLLED_BACK') AND reported_at > 0
+          """,
+          """
+          ALTER TABLE campaign ADD COLUMN system_properties BYTEA
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

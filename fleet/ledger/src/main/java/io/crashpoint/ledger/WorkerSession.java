@@ -30,6 +30,22 @@ final class WorkerSession {
     return report != null && report.open();
   }
 
+  /**
+   * Returns whether a task with {@code systemProperties} suits the worker's only executor JVM. To
+   * replace that JVM costs the worker its compiled code, and a wait for all of its tasks.
+   *
+   * @param fallback whether no campaign with the pinned properties has a task for the worker
+   */
+  boolean acceptsProperties(Map<String, String> systemProperties, boolean fallback) {
+    if (!leases.isEmpty()) {
+      return leases.get(0).systemProperties().equals(systemProperties);
+    }
+    Map<String, String> pinnedProperties = request.pinnedProperties();
+    return pinnedProperties == null
+        || pinnedProperties.equals(systemProperties)
+        || (fallback && request.heldTasks().isEmpty());
+  }
+
   int countFreeThreads() {
     return request.leaving() ? 0 : request.freeThreadCount() - leases.size();
   }

@@ -7,6 +7,7 @@ import io.crashpoint.task.Task;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Which task a free thread gets, and which tasks stop for it. */
@@ -94,6 +95,36 @@ final class LeaseAllocatorTest extends LedgerFixture {
     assertThat(other.leaseTask().task().id()).isEqualTo(-1);
     sendRequest(other.createRequest(0, true));
     assertThat(worker.leaseTask().task().id()).isEqualTo(-1);
+  }
+
+  @Test
+  void givesWorkerOneSetOfSystemPropertiesInCycle() {
+    submitCampaign(startSeries());
+    submitCampaign("other", 0, null, Map.of("mode", "fast"), startSeries());
+    List<Lease> first = worker.exchangeTasks(4).leases();
+    List<Lease> second = new TestWorker().exchangeTasks(4).leases();
+    assertThat(first)
+        .hasSize(4)
+        .extracting(Lease::systemProperties)
+        .containsOnly(first.get(0).systemProperties());
+    assertThat(second)
+        .hasSize(4)
+        .extracting(Lease::systemProperties)
+        .doesNotContain(first.get(0).systemProperties());
+  }
+
+  @Test
+  void keepsPinnedPropertiesUntilWorkerWouldBeIdle() {
+    worker.pinnedProperties = Map.of("mode", "fast");
+    String pinned = submitCampaign("pinned", 0, null, worker.pinnedProperties, listTasks(1));
+    String urgent = submitCampaign("urgent", 1, null, startSeries());
+    Lease lease = worker.leaseTask();
+    assertThat(lease.campaignId()).isEqualTo(pinned);
+    assertThat(worker.exchangeTasks(1).leases()).isEmpty();
+
+    worker.completeTasks(createResult(lease, 0));
+    worker.runMerge(endCampaign());
+    assertThat(worker.leaseTask().campaignId()).isEqualTo(urgent);
   }
 
   /**

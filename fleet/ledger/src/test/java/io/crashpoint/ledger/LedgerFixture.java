@@ -45,6 +45,7 @@ abstract class LedgerFixture {
     long stepMillis;
     int maxRunCount = Exchange.HeldTask.ALL_RUNS;
     boolean executing = true;
+    Map<String, String> pinnedProperties;
     private long sequence;
 
     Exchange.Request createRequest(
@@ -69,6 +70,7 @@ abstract class LedgerFixture {
           freeThreadCount,
           0,
           reports,
+          pinnedProperties,
           leaving);
     }
 
@@ -139,13 +141,30 @@ abstract class LedgerFixture {
   }
 
   String submitCampaign(String key, int priority, Duration timeLimit, MergeResult plan) {
+    return submitCampaign(key, priority, timeLimit, Map.of(), plan);
+  }
+
+  String submitCampaign(
+      String key,
+      int priority,
+      Duration timeLimit,
+      Map<String, String> systemProperties,
+      MergeResult plan) {
     return ledger
         .campaigns()
         .submitCampaign(
             UUID.randomUUID().toString().substring(24),
             checkerId,
             new Submission(
-                key, new byte[] {7}, List.of(), Map.of("seed", "1"), priority, timeLimit, 1, plan));
+                key,
+                new byte[] {7},
+                List.of(),
+                Map.of("seed", "1"),
+                priority,
+                timeLimit,
+                1,
+                systemProperties,
+                plan));
   }
 
   CampaignStatus getStatus(String id) {

@@ -7,6 +7,9 @@ import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to a worker costs its campaign no result, attempt or search time. */
 final class WorkerFailureTest extends LedgerFixture {
@@ -255,5 +258,27 @@ final class WorkerFailureTest extends LedgerFixture {
 
     assertThat(getStatus(id).activity().workerFaultCount()).isEqualTo(3);
     assertThat(getStatus(id).activity().retriedFaultNumber()).isEqualTo(1);
+  }
+
+  /** A full disk, a rejected system property and a failed transfer are all such a fault. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void servesOtherCampaignWhileOnlyFaultyWorkerIsFreeForSeries(boolean faultInMerge) {
+    submitCampaign("night", 1, null, startSeries());
+    other.leaseTask();
+    Lease lease = worker.leaseTask();
+    if (faultInMerge) {
+      worker.completeTasks(createResult(lease, 0));
+      advanceTime(2, other, worker);
+      lease = worker.leaseTask();
+    }
+    assertThat(lease.getKey().isMerge()).isEqualTo(faultInMerge);
+    worker.completeTasks(createFault(lease));
+
+    assertThat(worker.exchangeTasks(1).leases()).isEmpty();
+    String check = submitCampaign(listTasks(1));
+    assertThat(worker.leaseTask().campaignId()).isEqualTo(check);
+    assertThat(other.leaseTask().getKey()).isEqualTo(lease.getKey());
   }
 }

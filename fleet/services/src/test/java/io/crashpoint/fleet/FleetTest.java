@@ -12,6 +12,7 @@ import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.task.CampaignOutcome;
+import io.crashpoint.task.Submission;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -300,6 +302,23 @@ final class FleetTest {
       pids.add(readExecutorPid());
     }
     assertThat(pids).hasSize(2);
+    assertThat(logs.get(0)).content().doesNotContain("FAILED");
+  }
+
+  @Test
+  void executesEachCampaignWithItsOwnSystemProperties() throws Exception {
+    startWorker(2, Duration.ofMinutes(1));
+    Submission plain = SyntheticCampaign.listTasks("property");
+    for (String mode : List.of("fast", "a 'b' $c=\"d\"", "unset")) {
+      String id =
+          host.submitCampaign(
+              mode.equals("unset")
+                  ? plain
+                  : SyntheticCampaign.addProperties(
+                      SyntheticCampaign.listTasks("property"), Map.of("test.mode", mode)));
+      readOutcomes(id);
+      assertThat(host.readTask(id, 0).result().attachment()).asString().isEqualTo(mode);
+    }
     assertThat(logs.get(0)).content().doesNotContain("FAILED");
   }
 

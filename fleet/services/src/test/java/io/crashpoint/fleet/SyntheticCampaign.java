@@ -25,9 +25,9 @@ import java.util.stream.IntStream;
 
 /**
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
- * "hang", "allocate", "exit once" unless that step has failed, print the "pid", "wait FILE" until
- * FILE is deleted, "fault once FILE" before that wait, or copy the artifact with a given hash. Its
- * state is a line for each outcome.
+ * "hang", "allocate", "exit once" unless that step has failed, print the "pid" or the "property"
+ * test.mode, "wait FILE" until FILE is deleted, "fault once FILE" before that wait, or copy the
+ * artifact with a given hash. Its state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   static Submission createSubmission(
@@ -45,6 +45,7 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
         0,
         timeLimit,
         1,
+        Map.of(),
         new MergeResult(
             new byte[0],
             tasks,
@@ -57,6 +58,19 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
   /** Returns a campaign of one listed task for each of {@code inputs}. */
   public static Submission listTasks(String... inputs) {
     return createSubmission("", List.of(inputs), null, null);
+  }
+
+  static Submission addProperties(Submission submission, Map<String, String> systemProperties) {
+    return new Submission(
+        submission.key(),
+        submission.specification(),
+        submission.artifactHashes(),
+        submission.labels(),
+        submission.priority(),
+        submission.timeLimit(),
+        submission.heapBytesPerTask(),
+        systemProperties,
+        submission.plan());
   }
 
   private static CampaignProgress createProgress(long runCount) {
@@ -108,6 +122,8 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
           attachment = encodeText(Integer.toString(new byte[600 << 20].length));
         } else if (input.equals("pid")) {
           attachment = encodeText(ProcessHandle.current().pid() + "\n");
+        } else if (input.equals("property")) {
+          attachment = encodeText(System.getProperty("test.mode", "unset"));
         } else if (input.equals("hang")) {
           Thread.sleep(Long.MAX_VALUE);
         } else if (input.length() == 64) {

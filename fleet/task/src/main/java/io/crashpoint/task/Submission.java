@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param labels describe it in lists, in this order: its jar, configuration and seed
  * @param timeLimit of the search; only time in which a worker executes one of its tasks counts
  * @param heapBytesPerTask bounds how many of its tasks a worker executes at once
+ * @param systemProperties those that the JVM of each of its tasks and merges is started with
  * @param plan the first state and tasks
  */
 public record Submission(
@@ -25,4 +26,5 @@ public record Submission(
     int priority,
     @Nullable Duration timeLimit,
     long heapBytesPerTask,
+    Map<String, String> systemProperties,
     MergeResult plan) {}

@@ -97,6 +97,7 @@ public final class FleetCampaign {
                     index -> HeapEstimate.estimateRun(inputs.getSearchConfig(index)).runBytes())
                 .max()
                 .orElseThrow(),
+            inputs.commands().systemProperties(),
             plan));
   }
 

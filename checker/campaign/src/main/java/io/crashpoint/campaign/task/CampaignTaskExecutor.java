@@ -61,9 +61,9 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         LibraryProperties.listDifferingNames(inputs.commands().systemProperties());
     if (!differingNames.isEmpty()) {
       String message =
-          "check and a worker differ in the system properties "
+          "a worker has the system properties "
               + differingNames
-              + ", which the library may read; give both the same -D options";
+              + ", which check lacks and the library may read; remove these -D options from the worker";
       context.rejectMachine(message);
       return new Execution(new TaskOutput.Failed(message, ""), List.of());
     }

@@ -48,6 +48,10 @@ final class BackgroundLoop implements AutoCloseable {
     }
   }
 
+  StackTraceElement[] getStackTrace() {
+    return thread.getStackTrace();
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -23,7 +23,9 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -46,6 +48,7 @@ public final class Coordinator implements AutoCloseable {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Dispatcher dispatcher;
+  private final CycleWatchdog watchdog;
   private final List<BackgroundLoop> maintenanceLoops;
   private final WorkRoutes work;
   private final Javalin server;
@@ -71,8 +74,10 @@ public final class Coordinator implements AutoCloseable {
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     dispatcher = new Dispatcher(new Scheduler(ledger.database(), checkerId));
+    watchdog = new CycleWatchdog(dispatcher::getEndedCycleCount);
     maintenanceLoops =
         List.of(
+            new BackgroundLoop("watchdog", 1_000, watchdog::checkCycle),
             new BackgroundLoop(
                 "stalled-transactions", 1_000, ledger.database()::abortStalledTransactions),
             new BackgroundLoop("schema", 5_000, this::migrateReplacedLedger),
@@ -98,6 +103,20 @@ public final class Coordinator implements AutoCloseable {
     String host = settings.host().contains(":") ? "[" + settings.host() + "]" : settings.host();
     return URI.create(
         (settings.tls() == null ? "http://" : "https://") + host + ":" + server.port());
+  }
+
+  /** Returns a description of the first cycle that does not end. The process must then exit. */
+  public String waitUntilCycleHangs() throws InterruptedException {
+    watchdog.waitUntilCycleHangs();
+    return Arrays.stream(dispatcher.getStackTrace())
+        .map(frame -> "\n\tat " + frame)
+        .collect(
+            Collectors.joining(
+                "",
+                "a cycle of the scheduler has not ended for "
+                    + CycleWatchdog.MAX_CHECK_COUNT
+                    + " s",
+                ""));
   }
 
   private void configureServer(JavalinConfig config, int maxPendingKib) {

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Collects the exchanges of this coordinator's workers, and answers them in cycles of the
@@ -38,6 +39,7 @@ final class Dispatcher implements AutoCloseable {
   private final List<Pending> waiting = new ArrayList<>();
   private final Semaphore cycleRequests = new Semaphore(0);
   private final BackgroundLoop loop;
+  private final AtomicLong endedCycleCount = new AtomicLong();
   private volatile int campaignCount;
   private volatile int workerCount;
   private volatile long lastCommitNanos = System.nanoTime();
@@ -72,6 +74,15 @@ final class Dispatcher implements AutoCloseable {
     return System.nanoTime() - lastCommitNanos < COMMIT_TIMEOUT_NANOS;
   }
 
+  /** Returns the number of cycles that have committed or failed. */
+  long getEndedCycleCount() {
+    return endedCycleCount.get();
+  }
+
+  StackTraceElement[] getStackTrace() {
+    return loop.getStackTrace();
+  }
+
   int getCampaignCount() {
     return campaignCount;
   }
@@ -98,6 +109,8 @@ final class Dispatcher implements AutoCloseable {
       arrivals.drainTo(served);
       served.forEach(pending -> pending.response().completeExceptionally(exception));
       throw exception;
+    } finally {
+      endedCycleCount.incrementAndGet();
     }
     lastCommitNanos = System.nanoTime();
     campaignCount = cycle.campaignCount();

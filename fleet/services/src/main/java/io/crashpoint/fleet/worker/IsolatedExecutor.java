@@ -5,12 +5,18 @@ import io.crashpoint.ledger.Lease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Executes tasks in a child JVM that it replaces when it ends. A task waits until the heap has room
- * for it.
+ * for it. The memory holds one such JVM, so a task with other system properties waits for all
+ * running ones, and then replaces it.
  */
 final class IsolatedExecutor implements AutoCloseable {
   /**
@@ -28,8 +34,12 @@ final class IsolatedExecutor implements AutoCloseable {
   private final long heapBytes;
   private final String checkerId;
 
-  /** Fair, so that small tasks do not starve one that needs the whole heap. */
-  private final Semaphore heapPermits = new Semaphore(HEAP_PERMIT_COUNT, true);
+  private final Semaphore heapPermits = new Semaphore(HEAP_PERMIT_COUNT);
+
+  /** Fair, so that small tasks do not starve one that needs the whole heap or another JVM. */
+  private final Lock startLock = new ReentrantLock(true);
+
+  private Map<String, String> systemProperties = Map.of();
 
   private ExecutorProcess process;
   private int closedCampaignCount;
@@ -61,10 +71,7 @@ final class IsolatedExecutor implements AutoCloseable {
 
   ExecutedTask executeTask(RunningTask task) throws InterruptedException {
     int permitCount = HEAP_PERMIT_COUNT / getThreadCount(task.lease);
-    if (replacementDue) {
-      endProcessWhenIdle();
-    }
-    heapPermits.acquire(permitCount);
+    reserveHeap(task.lease, permitCount);
     long startedAtMillis = System.currentTimeMillis();
     long startNanos = System.nanoTime();
     try {
@@ -90,15 +97,29 @@ final class IsolatedExecutor implements AutoCloseable {
         finish.cpuMillis());
   }
 
-  /** Waits for the running tasks, and lets no other start meanwhile. */
-  private void endProcessWhenIdle() throws InterruptedException {
-    heapPermits.acquire(HEAP_PERMIT_COUNT);
-    synchronized (this) {
-      if (replacementDue) {
-        process.close();
+  /** Acquires {@code permitCount}, but first ends a JVM that must not execute {@code lease}. */
+  private void reserveHeap(Lease lease, int permitCount) throws InterruptedException {
+    startLock.lockInterruptibly();
+    try {
+      if (needsNewProcess(lease)) {
+        heapPermits.acquire(HEAP_PERMIT_COUNT);
+        endProcess(lease.systemProperties());
+        heapPermits.release(HEAP_PERMIT_COUNT);
       }
+      heapPermits.acquire(permitCount);
+    } finally {
+      startLock.unlock();
     }
-    heapPermits.release(HEAP_PERMIT_COUNT);
+  }
+
+  private synchronized boolean needsNewProcess(Lease lease) {
+    return replacementDue || !systemProperties.equals(lease.systemProperties());
+  }
+
+  private synchronized void endProcess(Map<String, String> nextProperties) {
+    process.close();
+    systemProperties = nextProperties;
+    replacementDue = false;
   }
 
   /** No task of {@code campaignId} may be running. */
@@ -115,7 +136,9 @@ final class IsolatedExecutor implements AutoCloseable {
       throw new InterruptedException("the worker is stopping");
     }
     if (!process.isAlive()) {
-      process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
+      List<String> jvmOptions = new ArrayList<>(settings.jvmOptions());
+      systemProperties.forEach((name, value) -> jvmOptions.add("-D" + name + "=" + value));
+      process = new ExecutorProcess(jvmOptions, transfers, temporaryDirectory);
       closedCampaignCount = 0;
       replacementDue = false;
     }

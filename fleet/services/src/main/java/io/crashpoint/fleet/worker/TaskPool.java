@@ -39,6 +39,9 @@ final class TaskPool implements AutoCloseable {
   private static final int MAX_BACKOFF_SECONDS = 10;
   private static final int MAX_OPEN_CAMPAIGN_COUNT = 4;
 
+  /** How long a JVM that was started for other system properties is kept, to repay its warm-up. */
+  private static final long PIN_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final String workerId = UUID.randomUUID().toString();
   private final IsolatedExecutor executor;
   private final Spool spool;
@@ -63,6 +66,8 @@ final class TaskPool implements AutoCloseable {
 
   private int consecutiveFailureCount;
   private long backoffEndNanos = System.nanoTime();
+  private Map<String, String> newestProperties = Map.of();
+  private long pinEndNanos = System.nanoTime();
 
   TaskPool(
       IsolatedExecutor executor,
@@ -102,6 +107,7 @@ final class TaskPool implements AutoCloseable {
         freeCount,
         freeCount == 0 || receivedLease ? 0 : waitMillis,
         createReports(),
+        System.nanoTime() - pinEndNanos < 0 ? newestProperties : null,
         leaving);
   }
 
@@ -244,6 +250,10 @@ final class TaskPool implements AutoCloseable {
       task.requestStop();
     }
     if (!spool.containsTask(lease.getKey()) && tasks.putIfAbsent(lease.getKey(), task) == null) {
+      if (!lease.systemProperties().equals(newestProperties)) {
+        newestProperties = lease.systemProperties();
+        pinEndNanos = System.nanoTime() + PIN_NANOS;
+      }
       openCampaignIds.remove(lease.campaignId());
       openCampaignIds.add(lease.campaignId());
       threads.execute(

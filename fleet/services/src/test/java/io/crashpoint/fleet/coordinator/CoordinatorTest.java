@@ -361,6 +361,7 @@ final class CoordinatorTest {
             0,
             null,
             1,
+            Map.of(),
             SyntheticCampaign.listTasks().plan());
     assertThatThrownBy(
             () ->

@@ -99,6 +99,7 @@ public final class LoadGenerator {
                 0,
                 null,
                 1,
+                Map.of(),
                 generator.createMerge(0, false)));
     System.out.println(id);
     System.out.println(host.followCampaign(id, progress -> {}).headline());

@@ -44,7 +44,8 @@ final class SlowUploadTest {
               "checker");
       byte[] content = new byte[38_000];
       new Random(1).nextBytes(content);
-      Lease lease = new Lease("0123456789ab", new Task(0, new byte[0]), 1, 1, List.of(), 0);
+      Lease lease =
+          new Lease("0123456789ab", new Task(0, new byte[0]), 1, 1, Map.of(), List.of(), 0);
       Completion completion =
           new Completion(lease, new TaskResult(content, new byte[0], 0, false), null, null);
       Exchange.Request request =

@@ -6,6 +6,7 @@ import io.crashpoint.ledger.Lease;
 import io.crashpoint.task.Task;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -13,7 +14,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 final class RunningTaskTest {
   private final RunningTask task =
-      new RunningTask(new Lease("0123456789ab", new Task(0, new byte[0]), 2, 1, List.of(), 2));
+      new RunningTask(
+          new Lease("0123456789ab", new Task(0, new byte[0]), 2, 1, Map.of(), List.of(), 2));
 
   @Test
   void reportsNoTimeBeforeFirstStep() {
