@@ -39,7 +39,7 @@ class ConfigurationIT {
       delimiter = '|',
       value = {
         "raft | library: {pipeline_depth: -1} | expected an integer from 1 to 4096",
-        "raft | library: {pre_vote: yes} | expected one of false, true",
+        "raft | library: {pre_vote: maybe} | expected one of false, true",
         "raft | faults: {crashes: 5} | faults.crashes: has no effect beside steps",
         "kafka | library: {metadata.log.segment.ms: soon} | expected an integer"
       })

@@ -82,6 +82,9 @@ public final class ConfigReader {
 
   private static CampaignConfig parseConfig(String fileName, String text) {
     YamlValue root = YamlValue.parseDocument(fileName, text);
+    if (root.isNull()) {
+      throw new ConfigException(fileName + ": the file is empty");
+    }
     root.getEntries("").stream()
         .filter(entry -> entry.key().equals("version"))
         .forEach(ConfigReader::checkVersion);
@@ -112,7 +115,8 @@ public final class ConfigReader {
       switch (entry.key()) {
         case "version", END_KEY -> {}
         case "target" -> target = entry.getNonEmptyText();
-        case "profiles" -> profileValues = entry.getChoices(Function.identity());
+        case "profiles" ->
+            profileValues = entry.isNull() ? List.of() : entry.getChoices(Function.identity());
         case "finding" ->
             entry.getEntries("").forEach(field -> finding.put(field.key(), field.getText()));
         default ->
@@ -163,6 +167,9 @@ public final class ConfigReader {
   }
 
   private static List<YamlValue> listProfileEntries(YamlValue profile) {
+    if (profile.isNull()) {
+      throw profile.createError("expected a profile, but the list item is empty");
+    }
     return flattenSections(profile, "", ProfileReader.listKeys().toList());
   }
 
@@ -207,7 +214,7 @@ public final class ConfigReader {
   }
 
   private static void checkVersion(YamlValue entry) {
-    if (!entry.getText().equals(String.valueOf(CampaignConfig.FORMAT_VERSION))) {
+    if (!entry.getText().matches(CampaignConfig.FORMAT_VERSION + "(\\.0)?")) {
       throw entry.createError(
           "this release reads version "
               + CampaignConfig.FORMAT_VERSION

@@ -1,9 +1,10 @@
 package io.crashpoint.scenario.config;
 
-import io.crashpoint.scenario.setting.Quantity;
 import io.crashpoint.scenario.setting.ValueType;
 import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.time.format.ResolverStyle;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,8 +31,9 @@ final class PolicyReader {
   static final List<String> MUTE_KEYS = List.of("id", "signature", "reason", "until");
   private static final ValueType<Long> RUN_COUNT =
       ValueType.createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT);
-  private static final ValueType<Long> SHARE =
-      Quantity.createNumber("a percentage", List.of(new Quantity.Unit("%", 10_000)), 0, 1_000_000);
+  private static final ValueType<Long> SHARE = ValueType.createRate(100);
+  private static final DateTimeFormatter DATE =
+      DateTimeFormatter.ofPattern("uuuu-M-d", Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
   private static final int DEFAULT_REPEATED_RUN_COUNT = 16;
 
   private final SortedMap<Situation, Policy.Minimum> situations = new TreeMap<>();
@@ -90,10 +92,13 @@ final class PolicyReader {
 
   private static Policy.Minimum readMinimum(YamlValue value) {
     String text = value.getText();
-    if (!text.endsWith("%")) {
-      return new Policy.Minimum(value.getValue(RUN_COUNT), 0);
+    if (text.matches("0?\\.[0-9]+")) {
+      throw value.createError(
+          "expected a run count, or a percentage such as 98%, but found '" + text + "'");
     }
-    return new Policy.Minimum(0, value.getValue(SHARE));
+    return text.endsWith("%")
+        ? new Policy.Minimum(0, value.getValue(SHARE))
+        : new Policy.Minimum(value.getValue(RUN_COUNT), 0);
   }
 
   private void readMute(YamlValue element) {
@@ -126,7 +131,7 @@ final class PolicyReader {
                   key,
                   value,
                   require.apply("reason").getNonEmptyText(),
-                  LocalDate.parse(until.getText())))
+                  LocalDate.parse(until.getText().split("[T ]", 2)[0], DATE)))
           != null) {
         throw element.createError("finding " + value + " is muted twice");
       }

@@ -56,11 +56,11 @@ final class StepReader {
     YamlValue entry = entries.get(0);
     Action action = findAction(entry);
     List<Parameter<?>> parameters = action.getParameters();
-    if (parameters.isEmpty()) {
+    if (parameters.isEmpty() && !entry.isNull()) {
       throw entry.createError("takes no value; write '- " + entry.key() + "'");
     }
     Map<Parameter<?>, Object> arguments = new HashMap<>();
-    if (entry.isMapping()) {
+    if (entry.isMapping() || parameters.isEmpty()) {
       entry
           .getEntries("")
           .forEach(argument -> readArgument(arguments, parameters, argument, List.of()));

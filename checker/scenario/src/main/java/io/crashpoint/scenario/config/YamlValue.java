@@ -21,6 +21,7 @@ import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
+import org.yaml.snakeyaml.nodes.Tag;
 import org.yaml.snakeyaml.parser.ParserImpl;
 import org.yaml.snakeyaml.reader.StreamReader;
 import org.yaml.snakeyaml.resolver.Resolver;
@@ -96,13 +97,18 @@ record YamlValue(String fileName, int line, String key, Node node) {
         "unknown key; expected one of " + knownKeys.distinct().collect(Collectors.joining(", ")));
   }
 
+  /** Returns whether the value is empty, {@code null} or {@code ~}, without quotes. */
+  boolean isNull() {
+    return node.getTag().equals(Tag.NULL);
+  }
+
   boolean isMapping() {
     return node instanceof MappingNode;
   }
 
   /**
    * Returns the entries of a mapping; each key is {@code keyPrefix} plus its own name in lower case
-   * with underscores.
+   * with underscores. A null value has no entries.
    */
   List<YamlValue> getEntries(String keyPrefix) {
     return List.copyOf(
@@ -111,13 +117,14 @@ record YamlValue(String fileName, int line, String key, Node node) {
 
   /** Own keys precede merged ones, and an earlier merged mapping precedes a later one. */
   private Map<String, YamlValue> collectEntries(String keyPrefix, Set<Node> visited) {
+    Map<String, YamlValue> entries = new LinkedHashMap<>();
+    if (isNull() || !visited.add(node)) {
+      return entries;
+    }
     if (!(node instanceof MappingNode mapping)) {
       throw createError("expected a mapping of keys to values");
     }
-    Map<String, YamlValue> entries = new LinkedHashMap<>();
-    if (!visited.add(node)) {
-      return entries;
-    }
+    FlowNumberCheck.checkCollection(this);
     for (NodeTuple tuple : mapping.getValue()) {
       int keyLine = tuple.getKeyNode().getStartMark().getLine() + 1;
       String name =
@@ -140,11 +147,12 @@ record YamlValue(String fileName, int line, String key, Node node) {
     return name.strip().toLowerCase(Locale.ROOT).replace('-', '_');
   }
 
-  /** Returns the elements of a list, or this value alone if it is not a list. */
+  /** Returns the elements of a list, none for a null value, and otherwise this value alone. */
   List<YamlValue> getElements() {
     if (!(node instanceof SequenceNode sequence)) {
-      return List.of(this);
+      return isNull() ? List.of() : List.of(this);
     }
+    FlowNumberCheck.checkCollection(this);
     return sequence.getValue().stream()
         .map(element -> new YamlValue(fileName, element.getStartMark().getLine() + 1, key, element))
         .toList();
@@ -152,7 +160,7 @@ record YamlValue(String fileName, int line, String key, Node node) {
 
   /** Like {@link #getElements}, but replaces each nested list with its elements. */
   List<YamlValue> flattenElements() {
-    return flattenElements(0).toList();
+    return isNull() ? List.of() : flattenElements(0).toList();
   }
 
   private Stream<YamlValue> flattenElements(int depth) {
@@ -172,7 +180,7 @@ record YamlValue(String fileName, int line, String key, Node node) {
   }
 
   String getNonEmptyText() {
-    if (getText().isEmpty()) {
+    if (isNull() || getText().isEmpty()) {
       throw createError("expected a value");
     }
     return getText();
@@ -193,7 +201,7 @@ record YamlValue(String fileName, int line, String key, Node node) {
 
   /** Returns one value, or the values of a nonempty list. */
   <T> List<T> getChoices(Function<YamlValue, T> reader) {
-    List<T> choices = getElements().stream().map(reader).toList();
+    List<T> choices = (isNull() ? List.of(this) : getElements()).stream().map(reader).toList();
     if (choices.isEmpty()) {
       throw createError("expected at least one value");
     }

@@ -131,6 +131,9 @@ public final class LibrarySettings {
           .toString();
     }
     List<String> names = ((SettingType.OneOf) type).names();
+    if (names.equals(List.of("false", "true"))) {
+      return ValueType.BOOLEAN.parse(text).toString();
+    }
     return findSpelling(names, text)
         .orElseThrow(() -> ValueType.createError(new ValueType.Names<>(names, names), text));
   }

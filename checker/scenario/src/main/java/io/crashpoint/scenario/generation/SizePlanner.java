@@ -69,10 +69,10 @@ final class SizePlanner {
           TrafficSettings.VALUE_BYTES,
           TrafficSettings.READ_PERCENT,
           ClusterSettings.SNAPSHOT_INTERVAL,
-          EnvironmentSettings.DISK_STALL_PERCENT,
-          EnvironmentSettings.LOSS_PERCENT,
-          EnvironmentSettings.DUPLICATE_PERCENT,
-          EnvironmentSettings.REORDER_PERCENT,
+          EnvironmentSettings.DISK_STALL_PPM,
+          EnvironmentSettings.LOSS_PPM,
+          EnvironmentSettings.DUPLICATE_PPM,
+          EnvironmentSettings.REORDER_PPM,
           EnvironmentSettings.REPLAY_PERCENT,
           TrafficSettings.DEGENERATE_PERCENT);
 

@@ -5,6 +5,8 @@ import static io.crashpoint.scenario.setting.ValueType.PERCENT;
 import static io.crashpoint.scenario.setting.ValueType.createDuration;
 import static io.crashpoint.scenario.setting.ValueType.createEnum;
 import static io.crashpoint.scenario.setting.ValueType.createInteger;
+import static io.crashpoint.scenario.setting.ValueType.createPercent;
+import static io.crashpoint.scenario.setting.ValueType.createRate;
 import static io.crashpoint.scenario.setting.ValueType.createSize;
 
 import io.crashpoint.disk.DiskModel;
@@ -26,10 +28,10 @@ public final class EnvironmentSettings {
           createDuration(Durations.fromMicros(1), Duration.ofSeconds(1)),
           "1ms | 200us 2ms 10ms | 200us 1ms 3ms",
           "Typical duration of a sync.");
-  public static final Setting<Long> DISK_STALL_PERCENT =
+  public static final Setting<Long> DISK_STALL_PPM =
       GROUP.declareSetting(
           "disk.stall_percent",
-          PERCENT,
+          createRate(100),
           "0 | 0 0 1 4 | 0 0 1",
           "Share of background tasks that stall.");
   public static final Setting<Duration> DISK_STALL =
@@ -50,28 +52,28 @@ public final class EnvironmentSettings {
           createSize(0, 1L << 40),
           "0",
           "Bytes a second in each direction of each link; 0 for no limit.");
-  public static final Setting<Long> LOSS_PERCENT =
+  public static final Setting<Long> LOSS_PPM =
       GROUP.declareSetting(
           "network.loss_percent",
-          createInteger(0, 90),
+          createRate(90),
           "0 | 0 0 0 2 10 | 0 0 1",
           "Share of messages that are lost.");
-  public static final Setting<Long> DUPLICATE_PERCENT =
+  public static final Setting<Long> DUPLICATE_PPM =
       GROUP.declareSetting(
           "network.duplicate_percent",
-          PERCENT,
+          createRate(100),
           "0 | 0 0 3 15 | 0 0 2",
           "Share of messages that arrive again later.");
-  public static final Setting<Long> REORDER_PERCENT =
+  public static final Setting<Long> REORDER_PPM =
       GROUP.declareSetting(
           "network.reorder_percent",
-          PERCENT,
+          createRate(100),
           "0 | 0 0 3 15 | 0 0 1",
           "Share of messages that later ones overtake.");
   public static final Setting<Long> CLOCK_SKEW_PERCENT =
       GROUP.declareSetting(
           "clock.skew_percent",
-          createInteger(0, 50),
+          createPercent(0, 50),
           "0 | 0 5 25",
           "Largest difference between a node's clock rate and true time.");
   public static final Setting<Duration> CLOCK_OFFSET =

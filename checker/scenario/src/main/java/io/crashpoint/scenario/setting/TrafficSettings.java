@@ -20,7 +20,7 @@ public final class TrafficSettings {
   public static final Setting<Long> READ_PERCENT =
       GROUP.declareSetting(
           "traffic.read_percent",
-          createInteger(0, 95),
+          ValueType.createPercent(0, 95),
           "0 | 0 10 30",
           "Share of operations that are linearizable reads.");
   public static final Setting<Long> DELETE_PERCENT =

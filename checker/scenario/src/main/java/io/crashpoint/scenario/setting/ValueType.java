@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The syntax and range of a setting or step parameter whose values have the type {@code T}. */
@@ -15,8 +16,15 @@ public sealed interface ValueType<T> permits Quantity, ValueType.Names, ValueTyp
   /** A second in microseconds. */
   long SECOND = 1_000_000;
 
-  ValueType<Long> PERCENT = createInteger(0, 100);
-  ValueType<Boolean> BOOLEAN = new Names<>(List.of("false", "true"), List.of(false, true));
+  /** A percent in parts per million. */
+  int PPM_PER_PERCENT = 10_000;
+
+  ValueType<Long> PERCENT = createPercent(0, 100);
+  ValueType<Boolean> BOOLEAN =
+      new Names<>(
+          List.of("false", "true"),
+          List.of(false, true),
+          Map.of("no", "false", "off", "false", "yes", "true", "on", "true"));
   ValueType<Duration> DURATION = createDuration(Duration.ZERO, Duration.ofHours(1));
   ValueType<Nodes> NODES = new Text<>("node names (A, B, ...), leader or all", Nodes::parse);
   ValueType<Loss> LOSS =
@@ -36,7 +44,21 @@ public sealed interface ValueType<T> permits Quantity, ValueType.Names, ValueTyp
   String describe();
 
   static ValueType<Long> createInteger(long minimum, long maximum) {
-    return Quantity.createNumber("an integer", List.of(new Quantity.Unit("", 1)), minimum, maximum);
+    return Quantity.createNumber("an integer", Quantity.COUNT_UNITS, minimum, maximum);
+  }
+
+  static ValueType<Long> createPercent(long minimum, long maximum) {
+    List<Quantity.Unit> units = List.of(new Quantity.Unit("", 1), new Quantity.Unit("%", 1));
+    return Quantity.createNumber("an integer percentage", units, minimum, maximum);
+  }
+
+  /**
+   * Returns the type of a percentage that may have a fraction. Its values are parts per million.
+   */
+  static ValueType<Long> createRate(long maximumPercent) {
+    List<Quantity.Unit> units =
+        List.of(new Quantity.Unit("", PPM_PER_PERCENT), new Quantity.Unit("%", PPM_PER_PERCENT));
+    return Quantity.createNumber("a percentage", units, 0, maximumPercent * PPM_PER_PERCENT);
   }
 
   static ValueType<Long> createSize(long minimumBytes, long maximumBytes) {
@@ -71,10 +93,16 @@ public sealed interface ValueType<T> permits Quantity, ValueType.Names, ValueTyp
   }
 
   /** One of {@code values}, each spelled as the element of {@code names} at its index. */
-  record Names<T>(List<String> names, List<T> values) implements ValueType<T> {
+  record Names<T>(List<String> names, List<T> values, Map<String, String> namesByAlias)
+      implements ValueType<T> {
+    public Names(List<String> names, List<T> values) {
+      this(names, values, Map.of());
+    }
+
     @Override
     public T parse(String text) {
-      int index = names.indexOf(text.strip().toLowerCase(Locale.ROOT).replace('_', '-'));
+      String name = text.strip().toLowerCase(Locale.ROOT).replace('_', '-');
+      int index = names.indexOf(namesByAlias.getOrDefault(name, name));
       if (index < 0) {
         throw ValueType.createError(this, text);
       }

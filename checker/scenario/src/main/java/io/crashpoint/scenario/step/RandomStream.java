@@ -2,6 +2,7 @@ package io.crashpoint.scenario.step;
 
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.nio.ByteBuffer;
@@ -39,6 +40,16 @@ public final class RandomStream extends SplitMix64 {
   /** Returns true with a probability of {@code percent} in 100. */
   public boolean drawPercent(long percent) {
     return percent > 0 && nextInt(100) < percent;
+  }
+
+  /** Like {@link #drawPercent}, and consumes the same values if {@code ppm} is a whole percent. */
+  public boolean drawPartsPerMillion(long ppm) {
+    if (ppm == 0) {
+      return false;
+    }
+    long remainingPpm = ppm - (long) nextInt(100) * ValueType.PPM_PER_PERCENT;
+    return remainingPpm >= ValueType.PPM_PER_PERCENT
+        || (remainingPpm > 0 && nextInt(ValueType.PPM_PER_PERCENT) < remainingPpm);
   }
 
   /** Returns a value from {@code minimum} through {@code maximum}. */

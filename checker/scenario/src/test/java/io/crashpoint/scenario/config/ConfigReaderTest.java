@@ -76,7 +76,7 @@ class ConfigReaderTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "runs: 2000 | runs: 2,000 | 1: runs: expected an integer",
+        "runs: 2000 | runs: 2,00 | 1: runs: expected an integer",
         "runs: 2000 | version: 2 | 1: version: this release reads version 1",
         "chunk_bytes | chunk_size | 3: snapshot.chunk_size: unknown key",
         "50% | 150% | 5: five_voters: expected a percentage",

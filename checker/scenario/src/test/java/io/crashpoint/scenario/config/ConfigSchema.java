@@ -136,10 +136,11 @@ final class ConfigSchema {
       node.put("type", "boolean");
     } else if (type instanceof ValueType.Names<?> names) {
       names.names().forEach(node.putArray("enum")::add);
-    } else if (type instanceof Quantity<?> quantity && quantity.units().size() == 1) {
-      node.put("type", "integer")
-          .put("minimum", quantity.minimum())
-          .put("maximum", quantity.maximum());
+    } else if (type instanceof Quantity<?> quantity && quantity.units().get(0).suffix().isEmpty()) {
+      long factor = quantity.units().get(0).factor();
+      node.put("type", factor == 1 ? "integer" : "number")
+          .put("minimum", quantity.minimum() / factor)
+          .put("maximum", quantity.maximum() / factor);
     } else if (type instanceof Quantity<?> quantity) {
       node.putArray("type").add("integer").add("string");
       node.put(

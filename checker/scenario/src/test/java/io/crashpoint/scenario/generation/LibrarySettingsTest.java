@@ -42,6 +42,7 @@ class LibrarySettingsTest {
     "Segment-Bytes: 1.5 kb, segment_bytes, 1500",
     "depth: 1_000, depth, 1000",
     "pre_vote: FALSE, pre_vote, false",
+    "pre_vote: yes, pre_vote, true",
     "store: rocksdb, store, RocksDB"
   })
   void adapterGetsTheCanonicalText(String setting, String name, String expected) {
@@ -58,7 +59,7 @@ class LibrarySettingsTest {
         "depth: 4KiB | expected an integer",
         "depth: | expected an integer",
         "segment_bytes: 2MiB | expected a size from 1 to 1MiB",
-        "pre_vote: yes | expected one of false, true, but found 'yes'",
+        "pre_vote: 2 | expected one of false, true, but found '2'",
         "store: disk | expected one of Memory, RocksDB",
         "dept: 1 | no library setting 'dept'",
         "pre_vote: true, prevote: false | 'pre_vote' is given twice"
@@ -80,7 +81,7 @@ class LibrarySettingsTest {
 
   @Test
   void settingWithOnlyBooleanChoicesIsABoolean() {
-    assertThatThrownBy(() -> UNTYPED.resolveChoices(parseProfile("pre_vote: yes")))
+    assertThatThrownBy(() -> UNTYPED.resolveChoices(parseProfile("pre_vote: maybe")))
         .hasMessageContaining("expected one of false, true");
   }
 }

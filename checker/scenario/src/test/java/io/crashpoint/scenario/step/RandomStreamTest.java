@@ -18,4 +18,25 @@ final class RandomStreamTest {
       assertThat(actual).isEqualTo(expected);
     }
   }
+
+  @Test
+  void wholePercentsInPartsPerMillionConsumeTheSameValues() {
+    RandomStream percents = new RandomStream(1, "test", 0);
+    RandomStream parts = new RandomStream(1, "test", 0);
+    for (long index = 0; index < 10_000; index++) {
+      long percent = index % 101;
+      assertThat(parts.drawPartsPerMillion(percent * 10_000))
+          .isEqualTo(percents.drawPercent(percent));
+    }
+  }
+
+  @Test
+  void drawsAFractionOfAPercent() {
+    RandomStream random = new RandomStream(1, "test", 0);
+    int hitCount = 0;
+    for (int index = 0; index < 1_000_000; index++) {
+      hitCount += random.drawPartsPerMillion(5_000) ? 1 : 0;
+    }
+    assertThat(hitCount).isBetween(4_600, 5_400);
+  }
 }
