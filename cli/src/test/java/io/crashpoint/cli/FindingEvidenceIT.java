@@ -7,6 +7,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
@@ -16,7 +17,6 @@ import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,7 +55,7 @@ class FindingEvidenceIT {
       })
   void theJsonOfARunWithTwoCausesNamesThatOfTheFile(String write) throws IOException {
     String signature = "unsynced-write of " + write;
-    String header = "finding: {id: " + FindingId.hashSignature(signature) + "}\n";
+    String header = "finding: {id: " + Signatures.computeId(signature) + "}\n";
 
     assertThat(replayFile(header + TWO_LOSSES, "--json").parseOutput().get("signature").asText())
         .isEqualTo(signature);

@@ -8,6 +8,7 @@ import io.crashpoint.trace.Message;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
 import java.util.function.Consumer;
 
 /** The Raft target with one mistake of an adapter. */
@@ -43,6 +44,22 @@ public abstract class FlawedAdapter extends ForwardingTarget {
           arguments -> {
             throw new UnsupportedOperationException();
           });
+    }
+  }
+
+  public static final class HostNameInPath extends FlawedAdapter {
+    public HostNameInPath() throws ReflectiveOperationException {}
+
+    @Override
+    public TargetNode startNode(NodeEnvironment environment) throws IOException {
+      String hostName = "host" + "x".repeat(environment.getNodeId());
+      Files.writeString(environment.getDataDirectory().resolve(hostName), "");
+      return super.startNode(environment);
+    }
+
+    @Override
+    public String getFileRole(String path) {
+      return path.startsWith("host") ? path : super.getFileRole(path);
     }
   }
 

@@ -24,6 +24,12 @@ class TargetVerifierIT {
   }
 
   @Test
+  void rejectsFileRolesThatDifferBetweenNodes() throws IOException {
+    assertThat(verifyTarget(FlawedAdapter.HostNameInPath.class).assertStatus(1).output())
+        .containsPattern("failed +file roles");
+  }
+
+  @Test
   void transferThatNoEventShowsIsUncovered() throws IOException {
     assertThat(verifyTarget(ReducedClaimsTarget.StateMachineLevel.class).output())
         .containsPattern("uncovered +leadership transfer");

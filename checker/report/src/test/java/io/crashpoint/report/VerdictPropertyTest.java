@@ -15,10 +15,10 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.finding.RunFinding;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -137,7 +137,7 @@ class VerdictPropertyTest {
                 List.of()));
     SIGNATURES.forEach(
         signature ->
-            signaturesByMute.put("id: " + FindingId.hashSignature(signature), List.of(signature)));
+            signaturesByMute.put("id: " + Signatures.computeId(signature), List.of(signature)));
     List<String> mutes = new ArrayList<>();
     for (Map.Entry<String, List<String>> mute :
         drawSubset(random, signaturesByMute.entrySet(), 40)) {
@@ -162,7 +162,7 @@ class VerdictPropertyTest {
 
   private static EarlierFinding createEarlier(
       String signature, String group, FindingStatus status) {
-    String id = FindingId.hashSignature(signature);
+    String id = Signatures.computeId(signature);
     return new EarlierFinding(id, group, "", signature, status, "", List.of(id), null);
   }
 
@@ -225,7 +225,7 @@ class VerdictPropertyTest {
 
   private static RunFinding createRunFinding(String signature) {
     return new RunFinding(
-        FindingId.hashSignature(signature),
+        Signatures.computeId(signature),
         signature,
         VIOLATION.rule().getId() + signature.split(" ", 2)[0],
         VIOLATION,

@@ -6,6 +6,7 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -141,7 +142,7 @@ public final class BisectCheck {
         new RunListener() {
           @Override
           public void onCrashPoint(CrashPoint point) {
-            fileRoles.add(point.address().role());
+            fileRoles.add(Signatures.normalizeRole(point.address().role()));
           }
         });
   }

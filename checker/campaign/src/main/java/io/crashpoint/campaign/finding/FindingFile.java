@@ -15,10 +15,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +106,9 @@ public record FindingFile(String path, String id, String group, String text, boo
                 findingsByPath.computeIfAbsent(
                     locateFile(baseline, finding),
                     file -> readFile(file, finding.path("group").textValue(), false)));
-    return List.copyOf(findingsByPath.values());
+    // Several findings of release 0.4.0 have one id if they differ only in a node's name.
+    Set<String> ids = new HashSet<>();
+    return findingsByPath.values().stream().filter(file -> ids.add(file.id())).toList();
   }
 
   private static Path locateFile(Path baseline, JsonNode finding) {

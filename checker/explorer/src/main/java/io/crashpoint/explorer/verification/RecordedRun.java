@@ -8,9 +8,11 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.NodeTime;
@@ -24,8 +26,9 @@ import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A run with its events, and each restart with the disk that it began on. */
-record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> restarts) {
+/** A run with its events and storage calls, and each restart with the disk that it began on. */
+record RecordedRun(
+    RunOutcome outcome, List<NodeEvent> events, List<Restart> restarts, List<CallAddress> calls) {
   record NodeEvent(int node, Event event) {
     /** An identity hash, or the number or address in the name of a lambda or proxy class. */
     private static final Pattern JVM_IDENTIFIER =
@@ -58,12 +61,18 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
   private static RecordedRun recordScenario(LoadedTarget target, Scenario scenario) {
     List<NodeEvent> events = new ArrayList<>();
     List<Restart> restarts = new ArrayList<>();
+    List<CallAddress> calls = new ArrayList<>();
     Map<Integer, DiskImage> images = new HashMap<>();
     RunOutcome outcome =
         Simulation.runScenario(
             target,
             scenario,
             new RunListener() {
+              @Override
+              public void onCrashPoint(CrashPoint point) {
+                calls.add(point.address());
+              }
+
               @Override
               public void onFault(InjectedFault fault) {
                 if (fault.effect().kind() == FaultKind.PROCESS_KILL) {
@@ -87,7 +96,7 @@ record RecordedRun(RunOutcome outcome, List<NodeEvent> events, List<Restart> res
                 }
               }
             });
-    return new RecordedRun(outcome, events, restarts);
+    return new RecordedRun(outcome, events, restarts, calls);
   }
 
   /** Returns why the run did not pass, or null. */

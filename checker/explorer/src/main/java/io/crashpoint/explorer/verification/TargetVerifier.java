@@ -9,9 +9,12 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
@@ -24,10 +27,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -97,6 +103,7 @@ public final class TargetVerifier {
     if (runCheck("recovery from the disk alone", this::findProbeProblem)) {
       runCheck("setting choices", this::findSettingProblem);
     }
+    runCheck("file roles", this::findRoleProblem);
     runCheck("determinism", () -> findNondeterminism(runCount));
     RuleCoverage.describeDisabledRules(target.getTarget().getProtocolProfile())
         .forEach(reason -> results.add(new CheckResult("rules", CheckResult.Status.OFF, reason)));
@@ -119,6 +126,28 @@ public final class TargetVerifier {
       }
     }
     return null;
+  }
+
+  /** A role that only one node uses may be the leader's, but not if every node has such a role. */
+  private @Nullable String findRoleProblem() {
+    Map<String, Set<Integer>> nodesByRole = new TreeMap<>();
+    for (CallAddress call : recordScript(RECOVERY_SCRIPT).calls()) {
+      nodesByRole
+          .computeIfAbsent(Signatures.normalizeRole(call.role()), role -> new HashSet<>())
+          .add(call.node());
+    }
+    Map<Set<Integer>, String> exclusiveRoles = new LinkedHashMap<>();
+    nodesByRole.forEach(
+        (role, nodes) -> {
+          if (nodes.size() == 1) {
+            exclusiveRoles.putIfAbsent(nodes, role);
+          }
+        });
+    return exclusiveRoles.size()
+            < parseScenario(RECOVERY_SCRIPT).settings().getInt(ClusterSettings.VOTERS)
+        ? null
+        : "each node has a file role of its own, %s, so one bug would give many findings; remove node names and random parts in Target.getFileRole"
+            .formatted(exclusiveRoles.values());
   }
 
   private ClaimLevel getClaimLevel() {

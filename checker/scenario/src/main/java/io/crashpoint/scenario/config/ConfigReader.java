@@ -131,6 +131,7 @@ public final class ConfigReader {
       throw root.createError(
           "the finding file is truncated: its last line, '" + END_KEY + ": true', is missing");
     }
+    normalizeFinding(finding);
     CampaignConfig config =
         new CampaignConfig(
             text,
@@ -146,6 +147,16 @@ public final class ConfigReader {
           List.of(config.profiles().get(index)), listProfileEntries(profileValues.get(index)));
     }
     return config;
+  }
+
+  /** A finding of release 0.4.0 may have a node's name in its signature, and so another id. */
+  private static void normalizeFinding(SortedMap<String, String> finding) {
+    String stored = finding.getOrDefault("signature", "");
+    String signature = Signatures.normalizeSignature(stored);
+    if (!signature.equals(stored)) {
+      finding.put("signature", signature);
+      finding.put("id", Signatures.computeId(signature));
+    }
   }
 
   private static List<Profile> readProfiles(

@@ -18,7 +18,14 @@ public record Mute(Key key, String value, String reason, LocalDate until) {
     return !today.isAfter(until);
   }
 
+  /** A mute that names a node in a file role matches the finding of all nodes. */
   public boolean matchesFinding(String id, String signature) {
+    return matchesExactly(id, signature)
+        || Signatures.streamNodeSignatures(signature)
+            .anyMatch(stored -> matchesExactly(Signatures.computeId(stored), stored));
+  }
+
+  private boolean matchesExactly(String id, String signature) {
     return key == Key.ID ? value.equals(id) : matchesSignature(signature);
   }
 

@@ -3,6 +3,7 @@ package io.crashpoint.triage.attribution;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.model.Rule;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.triage.finding.Cause;
@@ -237,7 +238,7 @@ final class CauseBuilder {
 
   /** A role or a message may hold any character, but a signature must survive copy and paste. */
   private static String sanitizeSignature(String signature) {
-    return signature.replaceAll("[^!-)+-~]+", " ").strip();
+    return Signatures.normalizeSignature(signature.replaceAll("[^!-)+-~]+", " ").strip());
   }
 
   private void addError(NodeAction ioError) {

@@ -1,6 +1,7 @@
 package io.crashpoint.triage.finding;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.simulator.RunOutcome;
 import java.util.Arrays;
@@ -71,7 +72,7 @@ public record Cause(
   }
 
   public String id() {
-    return FindingId.hashSignature(signature);
+    return Signatures.computeId(signature);
   }
 
   /** Returns whether a change of a crash or of an I/O error repairs it. */

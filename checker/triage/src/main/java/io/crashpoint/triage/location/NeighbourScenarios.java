@@ -18,8 +18,12 @@ public final class NeighbourScenarios {
   /** Returns {@code scenario} with other seeds, and so with other delays and commands. */
   public static List<Scenario> listReseeded(Scenario scenario) {
     return IntStream.rangeClosed(1, RESEEDED_RUN_COUNT)
-        .mapToObj(offset -> editScenario(scenario, offset, scenario.steps(), scenario.faults()))
+        .mapToObj(offset -> reseedScenario(scenario, offset))
         .toList();
+  }
+
+  static Scenario reseedScenario(Scenario scenario, int seedOffset) {
+    return editScenario(scenario, seedOffset, scenario.steps(), scenario.faults());
   }
 
   /** Returns {@code scenario} without each fault, and without each late step. */

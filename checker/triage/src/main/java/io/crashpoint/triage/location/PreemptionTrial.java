@@ -13,18 +13,20 @@ import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Tests whether a shrunk finding is a race. Its run must pass without its preemptions. That also
- * shifts the schedule, so as the control, no other schedule without a preemption may show the
- * cause.
+ * shifts the schedule, which alone ends any rare failure. So the preemptions are named as the
+ * repair only if other schedules fail with them, and none of twice as many fails without them.
  */
 public final class PreemptionTrial {
   private static final int MAX_SITE_COUNT = 4;
@@ -36,6 +38,16 @@ public final class PreemptionTrial {
 
   /** The control of a costlier run, such as a livelock, would take longer than its shrinking. */
   private static final long MAX_RUN_WORK = 250_000;
+
+  /**
+   * If preemption has no effect, all of these failures fall on its third of the runs in 1 of 729.
+   */
+  private static final int REQUIRED_FAILURE_COUNT = 6;
+
+  private static final int MAX_SCHEDULE_COUNT = 96;
+
+  /** Bounds the number of schedules with preemption times the work of the shrunk run. */
+  private static final long COMPARISON_WORK_BUDGET = 3_000_000;
 
   private static final Pattern SITE = Pattern.compile("(.+)\\.([^.]+)\\((.*):([0-9]+)\\)");
 
@@ -59,7 +71,9 @@ public final class PreemptionTrial {
             .anyMatch(control -> Attributor.showsCause(target, control, cause.id()))) {
       return finding;
     }
-    List<String> sites = listSites(findCausalSwitches(target, scenario, cause.id(), statistics));
+    List<ThreadSwitch> causalSwitches =
+        findCausalSwitches(target, scenario, cause.id(), statistics);
+    List<String> sites = listSites(causalSwitches);
     if (sites.isEmpty() && allSites.size() <= MAX_SITE_COUNT) {
       sites = allSites;
     }
@@ -72,15 +86,53 @@ public final class PreemptionTrial {
               statistics.getEventCount() - 1,
               parseSite(site)));
     }
-    String repair =
-        "no preemption at "
-            + (sites.isEmpty()
-                ? "any of " + allSites.size() + " sites"
-                : String.join(" and ", sites))
-            + (cause.repair().isEmpty() ? "" : ", or " + cause.repair());
+    Set<Integer> otherMethodIds = listMethodIds(statistics.getThreadSwitches());
+    Set<Integer> causalMethodIds =
+        listMethodIds(causalSwitches.isEmpty() ? statistics.getThreadSwitches() : causalSwitches);
+    otherMethodIds.removeAll(causalMethodIds);
+    Scenario repaired =
+        otherMethodIds.isEmpty() ? unpreempted : keepSwitches(scenario, otherMethodIds);
+    String repair = cause.repair();
+    if (isRepaired(
+        target, keepSwitches(scenario, causalMethodIds), repaired, cause.id(), statistics)) {
+      repair =
+          "no preemption at "
+              + (sites.isEmpty()
+                  ? "any of " + allSites.size() + " sites"
+                  : String.join(" and ", sites))
+              + (repair.isEmpty() ? "" : ", or " + repair);
+    }
     return finding.withCause(
         new Cause(
             cause.signature(), cause.title(), cause.summary(), repair, cause.masks(), stacks));
+  }
+
+  /** Compares other schedules of {@code preempted} with twice as many of {@code repaired}. */
+  private static boolean isRepaired(
+      LoadedTarget target,
+      Scenario preempted,
+      Scenario repaired,
+      String causeId,
+      RunStatistics statistics) {
+    long maxCount =
+        Math.min(MAX_SCHEDULE_COUNT, COMPARISON_WORK_BUDGET / (1 + statistics.getWork()));
+    int scheduleCount = 0;
+    for (int failureCount = 0; failureCount < REQUIRED_FAILURE_COUNT; ) {
+      if (++scheduleCount > maxCount) {
+        return false;
+      }
+      Scenario trial = NeighbourScenarios.reseedScenario(preempted, scheduleCount);
+      failureCount += Attributor.showsCause(target, trial, causeId) ? 1 : 0;
+    }
+    return IntStream.rangeClosed(1, 2 * scheduleCount)
+        .mapToObj(offset -> NeighbourScenarios.reseedScenario(repaired, offset))
+        .noneMatch(control -> Attributor.showsCause(target, control, causeId));
+  }
+
+  private static Set<Integer> listMethodIds(List<ThreadSwitch> switches) {
+    return switches.stream()
+        .map(ThreadSwitch::methodId)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /**

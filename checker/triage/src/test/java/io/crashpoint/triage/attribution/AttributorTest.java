@@ -24,14 +24,22 @@ import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.location.PreemptionTrial;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.URISyntaxException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.LongConsumer;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -80,6 +88,82 @@ class AttributorTest {
     assertThat(cause.title())
         .isEqualTo(
             "Missing fsync after the write of identity in FaultyStorage.omitFileSync: a node cannot restart");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void signatureOmitsTheNodeNameInAPath(String node) {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(raft.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                Path root = environment.getDataDirectory();
+                Path directory =
+                    root.resolve("node-" + NodeSet.formatNode(environment.getNodeId()));
+                Files.createDirectories(directory);
+                try (FileChannel channel = FileChannel.open(root)) {
+                  channel.force(true);
+                }
+                new FaultyStorage(directory).omitFileSync();
+                return super.startNode(environment);
+              }
+
+              @Override
+              public String getFileRole(String path) {
+                return path;
+              }
+            });
+
+    Cause cause = findCause(target, "steps: [elect, {crash: " + node + "}]");
+
+    assertThat(cause.signature())
+        .isEqualTo("unsynced-write of node-NODE/identity in FaultyStorage.omitFileSync");
+  }
+
+  @Test
+  void preemptionThatOnlyShiftsTheScheduleIsNoRepair() {
+    Scenario scenario =
+        createScenario("threads: {preemption: starve}\nsteps: [elect, {write: 60}, " + KILL + "]");
+    Set<Long> startTimes = new HashSet<>();
+    runScenario(observeStartTimes(startTimes::add), scenario);
+    long restartMillis = Collections.max(startTimes);
+    LoadedTarget target =
+        observeStartTimes(
+            timeMillis -> {
+              if (timeMillis == restartMillis) {
+                throw new IllegalStateException("a coincidence");
+              }
+            });
+    RunOutcome outcome = runScenario(target, scenario);
+    Cause cause = Attributor.findCauses(target, scenario, outcome).get(0);
+    Finding finding =
+        new Finding(
+            FindingGroup.create(cause.createFinding("seed", outcome), 0, "default"),
+            cause,
+            "seed",
+            scenario,
+            outcome.violation(),
+            outcome.traceDigest(),
+            1);
+
+    assertThat(outcome.statistics().getThreadSwitches()).isNotEmpty();
+    assertThat(
+            PreemptionTrial.addPreemptions(target, finding, outcome.statistics()).cause().repair())
+        .doesNotContain("preemption");
+  }
+
+  private static LoadedTarget observeStartTimes(LongConsumer observer) {
+    return raft.withTarget(
+        new ForwardingTarget(raft.getTarget()) {
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            if (environment.getNodeId() == 1) {
+              observer.accept(environment.getTimeMillis());
+            }
+            return super.startNode(environment);
+          }
+        });
   }
 
   @Test
