@@ -68,6 +68,13 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The hosts file replaces the real resolver, so that no test can send a query. -->
+          <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/jdk.internal.module=ALL-UNNAMED -Xmx2g ${test.jvm.options} "-Djdk.net.hosts.file=${project.build.testOutputDirectory}/hosts"</argLine>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <!-- The fixed copy of the collections and java.util.concurrent that targets run on: OpenJDK 17's

@@ -2,6 +2,7 @@
 # Expected: TransferLeadershipTask.transferLeadership
 version: 1
 target: microraft
+jvm: {assertions: false}
 cluster: {voters: 4, spares: 0}
 steps:
   - elect: A

@@ -3,6 +3,7 @@
 # Expected: RaftNodeImpl.applyRestoredRaftGroupOps
 version: 1
 target: microraft
+jvm: {assertions: false}
 snapshot: {bytes: 300KB, chunk_bytes: 1KiB}
 library: {store: sqlite, default_snapshot_interval: 100}
 steps:

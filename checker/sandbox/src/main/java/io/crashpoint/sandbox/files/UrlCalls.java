@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.files;
 
 import io.crashpoint.sandbox.management.JvmRegistration;
+import io.crashpoint.sandbox.names.SimulatedUrlHandler;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import java.io.IOException;
@@ -8,21 +9,29 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
 import java.net.Proxy;
+import java.net.URI;
 import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLDecoder;
 import java.net.URLStreamHandler;
 import java.net.URLStreamHandlerFactory;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a {@link URL} from reaching the host's files or the network. */
 public final class UrlCalls {
-  private static final Set<String> EXTERNAL_PROTOCOLS = Set.of("file", "ftp", "http", "https");
+  /** The JDK's protocols that reach a file or a host. */
+  private static final Map<String, Integer> DEFAULT_PORTS =
+      Map.of("file", -1, "ftp", 21, "http", 80, "https", 443);
+
+  private static final Pattern PROTOCOL_AND_HOST =
+      Pattern.compile("(?i)\\s*(?:url:)?([a-z]+)://([^/?#]*)");
 
   private static final JvmRegistration<HandlerCache> HANDLERS =
       new JvmRegistration<>(
@@ -36,7 +45,7 @@ public final class UrlCalls {
       URLStreamHandlerFactory factory, Map<String, URLStreamHandler> handlersByProtocol) {}
 
   /** The JDK keeps one handler for each protocol. This one calls that of the calling target. */
-  private static final class DispatchingHandler extends URLStreamHandler {
+  private static final class DispatchingHandler extends SimulatedUrlHandler {
     private final String protocol;
 
     DispatchingHandler(String protocol) {
@@ -130,7 +139,57 @@ public final class UrlCalls {
     }
   }
 
+  /** Stands for the JDK's handler of a URL that names a host. */
+  private static final class RemoteHandler extends SimulatedUrlHandler {
+    private final int defaultPort;
+
+    RemoteHandler(int defaultPort) {
+      this.defaultPort = defaultPort;
+    }
+
+    @Override
+    protected int getDefaultPort() {
+      return defaultPort;
+    }
+
+    @Override
+    protected URLConnection openConnection(URL url) {
+      throw Escapes.blockEscape("a connection to " + url);
+    }
+
+    @Override
+    protected URLConnection openConnection(URL url, Proxy proxy) {
+      return openConnection(url);
+    }
+  }
+
   private UrlCalls() {}
+
+  /** Returns the handler of a URL that is parsed from {@code spec}, or null for the default one. */
+  public static @Nullable URLStreamHandler selectHandler(@Nullable String spec) {
+    Matcher parts = PROTOCOL_AND_HOST.matcher(String.valueOf(spec));
+    return parts.lookingAt() ? selectHandler(parts.group(1), parts.group(2)) : null;
+  }
+
+  /** Returns the handler of a URL with {@code protocol} and {@code host}, or null. */
+  public static @Nullable URLStreamHandler selectHandler(String protocol, @Nullable String host) {
+    String name = protocol.toLowerCase(Locale.ROOT);
+    Integer defaultPort = DEFAULT_PORTS.get(name);
+    return defaultPort == null || host == null || host.isEmpty() || findHandler(name) != null
+        ? null
+        : new RemoteHandler(defaultPort);
+  }
+
+  @Replaces(URI.class)
+  public static URL toURL(URI uri) throws MalformedURLException {
+    URLStreamHandler handler = selectHandler(uri.toString());
+    return handler == null ? uri.toURL() : new URL(null, uri.toString(), handler);
+  }
+
+  @Replaces(URL.class)
+  public static URL of(URI uri, @Nullable URLStreamHandler handler) throws MalformedURLException {
+    return handler == null ? toURL(uri) : new URL(null, uri.toString(), handler);
+  }
 
   @Replaces(URL.class)
   public static void setURLStreamHandlerFactory(@Nullable URLStreamHandlerFactory factory) {
@@ -164,9 +223,29 @@ public final class UrlCalls {
 
   @Replaces(URL.class)
   public static URLConnection openConnection(URL url) throws IOException {
-    if (EXTERNAL_PROTOCOLS.contains(url.getProtocol())) {
+    checkProtocol(url);
+    return url.openConnection();
+  }
+
+  @Replaces(URL.class)
+  public static URLConnection openConnection(URL url, Proxy proxy) throws IOException {
+    checkProtocol(url);
+    return url.openConnection(proxy);
+  }
+
+  @Replaces(URL.class)
+  public static Object getContent(URL url) throws IOException {
+    return openConnection(url).getContent();
+  }
+
+  @Replaces(URL.class)
+  public static Object getContent(URL url, Class<?>[] types) throws IOException {
+    return openConnection(url).getContent(types);
+  }
+
+  private static void checkProtocol(URL url) {
+    if (DEFAULT_PORTS.containsKey(url.getProtocol())) {
       Escapes.reportEscape("a connection to " + url);
     }
-    return url.openConnection();
   }
 }

@@ -124,6 +124,9 @@ final class CallRewriter extends ClassVisitor {
     }
     if (!isConstructor && INPUT_STREAM_CLASSES.contains(jdkOwner)) {
       jdkOwner = "java/io/InputStream";
+    } else if (jdkOwner.equals("java/net/Inet4Address")
+        || jdkOwner.equals("java/net/Inet6Address")) {
+      jdkOwner = "java/net/InetAddress";
     }
     String staticDescriptor =
         opcode == Opcodes.INVOKESTATIC ? descriptor : prependReceiver(jdkOwner, descriptor);

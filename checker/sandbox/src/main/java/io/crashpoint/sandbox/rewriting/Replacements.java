@@ -13,6 +13,8 @@ import io.crashpoint.sandbox.files.SimulatedStreamWriter;
 import io.crashpoint.sandbox.files.StreamCalls;
 import io.crashpoint.sandbox.files.UrlCalls;
 import io.crashpoint.sandbox.management.ManagementCalls;
+import io.crashpoint.sandbox.names.NameCalls;
+import io.crashpoint.sandbox.names.SimulatedUrlHandler;
 import io.crashpoint.sandbox.ordering.CollectionClasses;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.SeededCollections;
@@ -39,6 +41,7 @@ import java.io.FileWriter;
 import java.io.OutputStreamWriter;
 import java.io.RandomAccessFile;
 import java.lang.reflect.Method;
+import java.net.URLStreamHandler;
 import java.security.SecureRandom;
 import java.text.SimpleDateFormat;
 import java.util.GregorianCalendar;
@@ -68,6 +71,8 @@ final class Replacements {
               SimulatedDateFormat.class,
               OutputStreamWriter.class,
               SimulatedStreamWriter.class,
+              URLStreamHandler.class,
+              SimulatedUrlHandler.class,
               Random.class,
               SimulatedRandom.class,
               SecureRandom.class,
@@ -113,7 +118,14 @@ final class Replacements {
           "java/io/File\\.listRoots",
           "java/nio/file/(FileSystems\\.getFileSystem|Paths\\.get|Path\\.of)",
           "java/util/(zip/Zip|jar/Jar)File\\.<init>",
-          "java/net/((Server|Datagram)?Socket\\.<init>|InetAddress\\.get(All)?(ByName|LocalHost))",
+          "java/net/((Server|Datagram)?Socket\\.<init>|InetAddress\\.isReachable)",
+          "java/net/SocketPermission\\.(implies|equals)",
+          "java/rmi/(Naming\\.|registry/LocateRegistry\\.|dgc/VMID\\.<init>)",
+          "java/rmi/server/(UnicastRemoteObject\\.(<init>|exportObject)|RMISocketFactory\\.create)",
+          "javax/naming/(directory/InitialDir|ldap/InitialLdap)Context\\.<init>",
+          "javax/management/remote/JMXConnector(Server)?Factory\\.",
+          "com/sun/(net/httpserver/\\w+Server\\.create|nio/sctp/\\w+\\.open)",
+          "java/util/logging/SocketHandler\\.<init>",
           "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector)\\.open",
           "java/nio/channels/(Pipe|spi/(Selector|AsynchronousChannel)Provider)\\.(open|inheritedChannel)",
           "java/net/(MulticastSocket\\.<init>|http/HttpClient\\.new)|javax/net/.*\\.create\\w*Socket",
@@ -130,6 +142,8 @@ final class Replacements {
           HashCodes.class,
           LocaleCalls.class,
           ManagementCalls.class,
+          NameCalls.class,
+          NameCalls.Interfaces.class,
           SeededCollections.class,
           PathCalls.class,
           PermissionCalls.class,

@@ -27,6 +27,7 @@ public final class RunState {
   private long offeredHashSeed;
   private @Nullable String deniedAccess;
   long hashSalt;
+  boolean assertionsEnabled;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
   @Nullable Object suspendedState;
@@ -37,6 +38,10 @@ public final class RunState {
   public RunState(long seed) {
     this.seed = seed;
     random = new Random(seed);
+  }
+
+  public void setAssertionsEnabled(boolean enabled) {
+    assertionsEnabled = enabled;
   }
 
   public Random getRandom() {

@@ -2,6 +2,7 @@ package io.crashpoint.scenario.config;
 
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.JvmSettings;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.TrafficSettings;
@@ -199,9 +200,13 @@ final class ProfileReader {
     }
   }
 
-  /** Makes the steps those of a recorded run, of which none is scripted unless the file says so. */
+  /**
+   * Makes the steps those of a recorded run, of which none is scripted unless the file says so. A
+   * finding without {@code jvm.assertions} is from a release that executed none.
+   */
   void markAsFinding() {
     scriptedStepCount = 0;
+    choices = choices.withChoices(JvmSettings.ASSERTIONS, List.of(false));
   }
 
   private Script createScript(@Nullable List<Step> script, List<Fault> optionalFaults) {

@@ -38,7 +38,7 @@ public final class Settings {
 
   /** Returns every setting, in the order of declaration. */
   public static List<Setting<?>> listSettings() {
-    return FaultSettings.GROUP.listSettings();
+    return JvmSettings.GROUP.listSettings();
   }
 
   /** Calls {@code valueOfSetting} for each setting in order; it returns a value of that type. */

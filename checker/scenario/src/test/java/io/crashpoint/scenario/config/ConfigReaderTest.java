@@ -3,6 +3,7 @@ package io.crashpoint.scenario.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.scenario.setting.JvmSettings;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Script;
@@ -105,6 +106,21 @@ class ConfigReaderTest {
         ScenarioWriter.formatScenario("raft", scenario, new TreeMap<>(Map.of("message", message)));
     assertThat(ConfigReader.parse("finding.yaml", text).finding())
         .containsEntry("message", message);
+  }
+
+  @Test
+  void onlyEarlierFindingRunsWithoutAssertions() {
+    String finding = "finding: {id: a, signature: b}\nend_of_finding: true\n";
+    assertThat(readAssertionChoices(finding)).containsExactly(false);
+    assertThat(readAssertionChoices(finding + "jvm: {assertions: true}\n")).containsExactly(true);
+    assertThat(readAssertionChoices("")).containsExactly(true);
+  }
+
+  private static List<Boolean> readAssertionChoices(String text) {
+    return ConfigReader.parse("scenario.yaml", "steps: [elect]\n" + text)
+        .profiles()
+        .get(0)
+        .getChoices(JvmSettings.ASSERTIONS);
   }
 
   @Test

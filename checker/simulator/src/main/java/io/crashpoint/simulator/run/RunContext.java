@@ -6,6 +6,7 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.generation.CommonTarget;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.JvmSettings;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
@@ -31,6 +32,9 @@ public record RunContext(
   public static RunContext create(LoadedTarget target, Scenario scenario, PagePool pagePool) {
     Sandbox sandbox = Sandbox.getCurrent();
     sandbox.resetRun(scenario.seed());
+    sandbox
+        .getRunState()
+        .setAssertionsEnabled(scenario.settings().getValue(JvmSettings.ASSERTIONS));
     return new RunContext(
         restrictClaims(target, scenario),
         scenario,

@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.rewriting;
+package io.crashpoint.sandbox.instrumentation;
 
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
@@ -9,7 +9,7 @@ import org.objectweb.asm.Opcodes;
  * Makes Netty, shaded or not, behave as on Java 17. On Java 25 it allocates native memory that only
  * an explicit release frees, and a killed node releases nothing.
  */
-final class NettyVersionRewriter extends ClassVisitor {
+public final class NettyVersionRewriter extends ClassVisitor {
   private static final int JAVA_VERSION = 17;
 
   private NettyVersionRewriter(ClassVisitor next) {
@@ -17,7 +17,7 @@ final class NettyVersionRewriter extends ClassVisitor {
   }
 
   /** Returns {@code next} unless {@code className} names the class that detects the version. */
-  static ClassVisitor wrapIfNeeded(ClassVisitor next, String className) {
+  public static ClassVisitor wrapIfNeeded(ClassVisitor next, String className) {
     return className.endsWith("netty.util.internal.PlatformDependent0")
         ? new NettyVersionRewriter(next)
         : next;

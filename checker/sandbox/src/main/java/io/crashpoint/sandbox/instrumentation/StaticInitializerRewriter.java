@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.rewriting;
+package io.crashpoint.sandbox.instrumentation;
 
 import io.crashpoint.sandbox.runtime.StaticInitializers;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +9,12 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
 /** Brackets each static initializer with calls to {@link StaticInitializers}. */
-final class StaticInitializerRewriter extends ClassVisitor {
+public final class StaticInitializerRewriter extends ClassVisitor {
   private static final String RUNTIME_CLASS = Type.getInternalName(StaticInitializers.class);
 
   private final String className;
 
-  StaticInitializerRewriter(ClassVisitor next, String className) {
+  public StaticInitializerRewriter(ClassVisitor next, String className) {
     super(Opcodes.ASM9, next);
     this.className = className;
   }

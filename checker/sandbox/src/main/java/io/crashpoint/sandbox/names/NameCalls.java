@@ -1,0 +1,137 @@
+package io.crashpoint.sandbox.names;
+
+import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.trace.Digests;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.UnknownHostException;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces name lookups and the queries of network interfaces. Every valid host name resolves, as
+ * the names in a production configuration do, so a missing DNS record is never a library's stall.
+ */
+public final class NameCalls {
+  private static final InetAddress LOOPBACK_ADDRESS = InetAddress.getLoopbackAddress();
+  private static final String OCTET = "(25[0-5]|2[0-4][0-9]|1?[0-9]?[0-9])";
+  private static final Pattern IPV4_ADDRESS = Pattern.compile("(" + OCTET + "\\.){3}" + OCTET);
+  private static final Pattern IPV6_ADDRESS =
+      Pattern.compile("(?=.*:)([.:\\p{XDigit}]+(%[0-9]+)?|\\[[.:\\p{XDigit}]+(%[0-9]+)?])");
+
+  /** The JDK parses "127.1" as an address, and reads the scope of "::1%lo" from the host. */
+  private static final Pattern RARE_ADDRESS = Pattern.compile("[0-9]+(\\.[0-9]+){0,2}|.*:.*%.*");
+
+  /** RFC 6761 reserves the domain "invalid" for names that never resolve. */
+  private static final Pattern HOST_NAME =
+      Pattern.compile("(?!(.*\\.)?invalid\\.?$|[0-9.]+$|.*\\.\\.)\\w[\\w.-]{0,252}");
+
+  private NameCalls() {}
+
+  /** Returns a literal address, or an address in 10.0.0.0/8 that depends only on {@code host}. */
+  @Replaces(InetAddress.class)
+  public static InetAddress getByName(@Nullable String host) throws UnknownHostException {
+    if (host == null || host.isEmpty() || host.equalsIgnoreCase("localhost")) {
+      return LOOPBACK_ADDRESS;
+    } else if (IPV4_ADDRESS.matcher(host).matches()) {
+      return InetAddress.getByName(host);
+    } else if (IPV6_ADDRESS.matcher(host).matches()) {
+      // The brackets make the JDK reject an invalid address instead of looking it up.
+      return InetAddress.getByName(host.startsWith("[") ? host : "[" + host + "]");
+    } else if (RARE_ADDRESS.matcher(host).matches()) {
+      throw Escapes.blockEscape(
+          "lookup of the address " + host + "; write all four numbers, or a numeric scope");
+    }
+    String name = host.toLowerCase(Locale.ROOT);
+    if (!HOST_NAME.matcher(name).matches()) {
+      throw new UnknownHostException(host + ": Name or service not known");
+    }
+    long hash = name.chars().asLongStream().reduce(0, Digests::combine);
+    return InetAddress.getByAddress(
+        host, new byte[] {10, (byte) (hash >> 16), (byte) (hash >> 8), (byte) hash});
+  }
+
+  @Replaces(InetAddress.class)
+  public static InetAddress[] getAllByName(@Nullable String host) throws UnknownHostException {
+    return new InetAddress[] {getByName(host)};
+  }
+
+  /** Returns what {@link InetSocketAddress#InetSocketAddress(String, int)} resolves. */
+  public static InetAddress resolveSocketHost(@Nullable String host) {
+    if (host == null) {
+      throw new IllegalArgumentException("hostname can't be null");
+    }
+    try {
+      return getByName(host);
+    } catch (UnknownHostException exception) {
+      throw Escapes.blockEscape(
+          "an InetSocketAddress with the invalid host name '" + host + "'; use createUnresolved");
+    }
+  }
+
+  @Replaces(InetAddress.class)
+  public static InetAddress getLocalHost() {
+    return LOOPBACK_ADDRESS;
+  }
+
+  /** The JDK's method enters a monitor, for which parallel runs would wait. */
+  @Replaces(InetAddress.class)
+  public static InetAddress getLoopbackAddress() {
+    return LOOPBACK_ADDRESS;
+  }
+
+  /** Returns the name that {@code address} was created with. There are no reverse records. */
+  @Replaces(InetAddress.class)
+  public static String getHostName(InetAddress address) {
+    String name = new InetSocketAddress(address, 0).getHostString();
+    return address.isLoopbackAddress() && name.equals(address.getHostAddress())
+        ? "localhost"
+        : name;
+  }
+
+  @Replaces(InetSocketAddress.class)
+  public static String getHostName(InetSocketAddress address) {
+    return address.isUnresolved() ? address.getHostString() : getHostName(address.getAddress());
+  }
+
+  @Replaces(InetAddress.class)
+  public static String getCanonicalHostName(InetAddress address) {
+    return getHostName(address);
+  }
+
+  @Replaces(NetworkInterface.class)
+  public static Enumeration<NetworkInterface> getNetworkInterfaces() {
+    return Collections.emptyEnumeration();
+  }
+
+  @Replaces(NetworkInterface.class)
+  public static Stream<NetworkInterface> networkInterfaces() {
+    return Stream.empty();
+  }
+
+  @Replaces(NetworkInterface.class)
+  public static @Nullable NetworkInterface getByIndex(int index) {
+    return null;
+  }
+
+  @Replaces(NetworkInterface.class)
+  public static @Nullable NetworkInterface getByInetAddress(InetAddress address) {
+    return null;
+  }
+
+  /** Holds the replacement whose name and parameters equal those of another. */
+  public static final class Interfaces {
+    private Interfaces() {}
+
+    @Replaces(NetworkInterface.class)
+    public static @Nullable NetworkInterface getByName(String name) {
+      return null;
+    }
+  }
+}
