@@ -24,3 +24,22 @@ A worker gets one set of options in a cycle. A fleet whose campaigns all have th
 The loop held the ledger's lock, and the Kubernetes probe only opens the port, so nothing restarted a coordinator. A watchdog now ends the
 process after 60 checks, a second apart, without the end of a cycle. It counts checks and not time, so a paused process survives.
 It could not have cured that loop, which each restart entered again. It turns a silent hang into a stack trace and a restart count.
+
+## Stalled tasks
+
+A frozen machine and a hanging run look the same from one worker, so a second worker has to decide.
+
+| Option | Verdict |
+|---|---|
+| The worker watches its JVM's CPU time | Finds a stopped process, but not one that swaps, or spins on a sick disk |
+| Repeat every old task on idle workers, as MapReduce does | A healthy Shrink task takes minutes. And during a night no worker is idle, while a frozen merge blocks everything |
+| Queue a task again once it has made no progress for 20 s, and keep its lease | Chosen |
+
+The repetition takes its turn by task id, so the task that blocks a campaign's prefix goes first. The ledger already accepted the first result
+of any attempt, so nothing new is needed to count it once. The loser is cancelled, and its worker kills a JVM that ignores that for 10 s,
+which also cures the frozen worker. The time of loading counts as no progress: a JVM that froze before its first run had reported nothing.
+
+Two cases do not let both attempts run. A listed search task under a time limit keeps its bound on the runs, since a full
+repetition could outlast the limit by minutes; its first attempt is cancelled. After the limit, the first attempt has been told to stop, so its
+result would be displaced anyway. It fails after 20 s, and the next worker gets 75 s. A run that really hangs now delays the verdict by
+95 s and a start, instead of 75 s. A machine that is slow but makes progress is not detected.

@@ -88,7 +88,8 @@ public final class Exchange {
    * A task that is running, or whose completion follows in a later request.
    *
    * @param slowStep its current step if that has lasted for seconds, and otherwise empty
-   * @param stepMillis for how long it has executed its current step without reporting progress
+   * @param stepMillis for how long it has made no progress, also while its JVM starts or loads the
+   *     campaign
    * @param maxRunCount how many runs it starts at most, until a later request is answered
    */
   public record HeldTask(Lease lease, String slowStep, long stepMillis, int maxRunCount) {

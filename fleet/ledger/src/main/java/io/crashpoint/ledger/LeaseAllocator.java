@@ -122,7 +122,9 @@ final class LeaseAllocator {
             transaction.queryRows(
                 "SELECT "
                     + OpenTask.COLUMNS
-                    + " FROM open_task WHERE worker_id = '' AND campaign_id = ? ORDER BY id LIMIT ?",
+                    + " FROM open_task WHERE "
+                    + OpenTask.QUEUED
+                    + " AND campaign_id = ? ORDER BY id LIMIT ?",
                 OpenTask::readRow,
                 campaign.id,
                 maxCount + CANDIDATE_COUNT));
@@ -156,6 +158,7 @@ final class LeaseAllocator {
   private @Nullable WorkerSession chooseWorker(
       RunningCampaign campaign, OpenTask task, List<WorkerSession> suitableSessions) {
     return suitableSessions.stream()
+        .filter(session -> !session.getWorkerId().equals(task.workerId))
         .filter(
             session ->
                 countHealthyWorkers(campaign) <= 1
@@ -165,7 +168,11 @@ final class LeaseAllocator {
   }
 
   private void grantLease(RunningCampaign campaign, OpenTask task, WorkerSession session) {
-    task.startAttempt(session.getWorkerId());
+    if (task.straggling && !(task.search && campaign.hasTimeLimit())) {
+      // Without a bound on the runs, both attempts continue and the first result wins.
+      task.maxRunCount = Exchange.HeldTask.ALL_RUNS;
+    }
+    task.startAttempt(session.getWorkerId(), clockMillis);
     changedTasks.add(task);
     campaign.queuedCount = Math.max(0, campaign.queuedCount - 1);
     campaign.leasedCount++;

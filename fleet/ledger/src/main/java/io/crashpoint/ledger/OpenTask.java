@@ -20,7 +20,10 @@ final class OpenTask {
   static final int MAX_FAILED_STEP_COUNT = 8;
 
   static final String COLUMNS =
-      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps, min_run_count, max_run_count, lost_run_count";
+      "campaign_id, id, input, search, worker_id, avoided_worker_id, attempt_count, failure_count, stopping, failure, last_step, expired_count, failed_steps, min_run_count, max_run_count, lost_run_count, straggling, started_at";
+
+  /** The condition of the rows that wait for a worker. */
+  static final String QUEUED = "(worker_id = '' OR straggling)";
 
   final TaskKey key;
   final byte[] input;
@@ -47,6 +50,12 @@ final class OpenTask {
   /** Like {@link #minRunCount}, but without the attempts that ended at the newest failing step. */
   int lostRunCount;
 
+  /** Whether it is leased, and also queued for a second worker. */
+  boolean straggling;
+
+  /** When its first attempt started, on the clock of {@link Scheduler}. */
+  long startedAt;
+
   boolean stopping;
   String failure = "";
   String lastStep = "";
@@ -72,6 +81,8 @@ final class OpenTask {
     task.minRunCount = row.getInt(14);
     task.maxRunCount = row.getInt(15);
     task.lostRunCount = row.getInt(16);
+    task.straggling = row.getBoolean(17);
+    task.startedAt = row.getLong(18);
     byte[] failedSteps = row.getBytes(13);
     if (failedSteps != null) {
       task.failedSteps = List.of(Codec.decodeValue(failedSteps, FailedStep[].class));
@@ -88,7 +99,8 @@ final class OpenTask {
           stopping = excluded.stopping, failure = excluded.failure, last_step = excluded.last_step,
           expired_count = excluded.expired_count, failed_steps = excluded.failed_steps,
           min_run_count = excluded.min_run_count, max_run_count = excluded.max_run_count,
-          lost_run_count = excluded.lost_run_count
+          lost_run_count = excluded.lost_run_count, straggling = excluded.straggling,
+          started_at = excluded.started_at
         """
             .formatted(COLUMNS),
         tasks.stream().map(OpenTask::toParameters).toList());
@@ -111,18 +123,23 @@ final class OpenTask {
       Codec.encodeValue(failedSteps),
       minRunCount,
       maxRunCount,
-      lostRunCount
+      lostRunCount,
+      straggling,
+      startedAt
     };
   }
 
   void releaseLease() {
     workerId = "";
     stopping = false;
+    straggling = false;
   }
 
   /** Starts an attempt that must repeat the runs of all earlier ones. */
-  void startAttempt(String newWorkerId) {
+  void startAttempt(String newWorkerId, long clockMillis) {
     workerId = newWorkerId;
+    straggling = false;
+    startedAt = attemptCount == 0 ? clockMillis : startedAt;
     attemptCount++;
     lostRunCount = Math.max(lostRunCount, maxRunCount);
     // One more failed step could not be skipped, and would cost the task all its runs.

@@ -250,12 +250,7 @@ final class RequestRecorder {
         task.lastStep = held.slowStep();
         changedTasks.add(task);
       }
-      if (task.search && getCampaign(task).isOverdue(held.stepMillis())) {
-        // The failure that the worker then reports is final.
-        task.failureCount = OpenTask.MAX_FAILURE_COUNT - 1;
-        changedTasks.add(task);
-        session.overdueTasks.add(task.key);
-      }
+      recordStall(session, task, held);
       if (task.stopping
           || (task.search
               && task.minRunCount != Exchange.HeldTask.ALL_RUNS
@@ -267,6 +262,24 @@ final class RequestRecorder {
     } else if (task.minRunCount != Exchange.HeldTask.ALL_RUNS) {
       // The later attempt might not repeat any further run of this one.
       session.cancelledTasks.add(task.key);
+    }
+  }
+
+  private void recordStall(WorkerSession session, OpenTask task, Exchange.HeldTask held) {
+    if (task.straggling != StalledTasks.isStraggling(getCampaign(task), task, held.stepMillis())) {
+      task.straggling = !task.straggling;
+      changedTasks.add(task);
+    }
+    if (StalledTasks.isOverdue(getCampaign(task), task, held.stepMillis())) {
+      session.overdueTasks.add(task.key);
+      if (task.failureCount > 0
+          && !task.lastStep.isEmpty()
+          && task.lastStep.equals(held.slowStep())) {
+        // An earlier attempt failed at this step too, so the failure that the worker reports is
+        // final.
+        task.failureCount = OpenTask.MAX_FAILURE_COUNT - 1;
+        changedTasks.add(task);
+      }
     }
   }
 }

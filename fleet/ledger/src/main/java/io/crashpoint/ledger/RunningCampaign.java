@@ -20,9 +20,6 @@ import java.util.Objects;
  */
 final class RunningCampaign {
 
-  /** After the end of the search, the time for which a search task may make no progress. */
-  private static final long DRAIN_TIMEOUT_MILLIS = 75_000;
-
   private static final long MERGE_INTERVAL_MILLIS = 1_000;
   private static final int MAX_MERGED_OUTCOME_COUNT = 5_000;
   private static final String EXHAUSTED =
@@ -87,10 +84,8 @@ final class RunningCampaign {
     return schedule.seriesInput != null && !schedule.hasSearchEnded();
   }
 
-  boolean isOverdue(long stepMillis) {
-    return schedule.hasSearchEnded()
-        && Math.min(stepMillis, schedule.servedMillis - schedule.searchEndMillis)
-            > DRAIN_TIMEOUT_MILLIS;
+  boolean hasTimeLimit() {
+    return timeLimitMillis != Long.MAX_VALUE;
   }
 
   /**
@@ -324,14 +319,14 @@ final class RunningCampaign {
     return transaction
         .queryFirst(
             """
-        SELECT count(*), count(*) FILTER (WHERE worker_id = ''), count(*) FILTER (WHERE stopping),
-          count(*) FILTER (WHERE worker_id = '' AND id <= ?), count(*) FILTER (WHERE %s)
+        SELECT count(*) FILTER (WHERE worker_id <> ''), count(*) FILTER (WHERE %1$s), count(*) FILTER (WHERE stopping),
+          count(*) FILTER (WHERE %1$s AND id <= ?), count(*) FILTER (WHERE %2$s)
         FROM open_task WHERE campaign_id = ?
         """
-                .formatted(condition),
+                .formatted(OpenTask.QUEUED, condition),
             row -> {
               queuedCount = row.getInt(2);
-              leasedCount = row.getInt(1) - queuedCount;
+              leasedCount = row.getInt(1);
               stoppingCount = row.getInt(3);
               mergeQueued = row.getInt(4) > 0;
               return row.getInt(5);

@@ -100,7 +100,9 @@ final class Schema {
           WHERE state IN ('FAILED', 'ROLLED_BACK') AND reported_at > 0
           """,
           """
-          ALTER TABLE campaign ADD COLUMN system_properties BYTEA
+          ALTER TABLE campaign ADD COLUMN system_properties BYTEA;
+          ALTER TABLE open_task ADD COLUMN straggling BOOLEAN NOT NULL DEFAULT FALSE;
+          ALTER TABLE open_task ADD COLUMN started_at BIGINT NOT NULL DEFAULT 0
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

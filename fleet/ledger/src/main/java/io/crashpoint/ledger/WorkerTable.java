@@ -63,7 +63,8 @@ final class WorkerTable {
     List<Object[]> leavingIds =
         leaving.stream().map(session -> new Object[] {session.getWorkerId()}).toList();
     transaction.executeBatch(
-        "UPDATE open_task SET worker_id = '', stopping = FALSE WHERE worker_id = ?", leavingIds);
+        "UPDATE open_task SET worker_id = '', stopping = FALSE, straggling = FALSE WHERE worker_id = ?",
+        leavingIds);
     transaction.executeBatch("DELETE FROM worker WHERE id = ?", leavingIds);
     transaction.deferUpdate(
         "DELETE FROM worker WHERE (checker_id = ? AND seen_at < ?) OR checker_id IN (SELECT checker_id FROM clock WHERE ticked_at < (SELECT ticked_at FROM clock WHERE checker_id = ?) - ?)",
@@ -72,7 +73,7 @@ final class WorkerTable {
         checkerId,
         BUILD_TIMEOUT_MILLIS);
     transaction.deferUpdate(
-        "UPDATE open_task SET worker_id = '', stopping = FALSE, expired_count = expired_count + 1 WHERE worker_id <> '' AND worker_id NOT IN (SELECT id FROM worker)");
+        "UPDATE open_task SET worker_id = '', stopping = FALSE, straggling = FALSE, expired_count = expired_count + 1 WHERE worker_id <> '' AND worker_id NOT IN (SELECT id FROM worker)");
   }
 
   /** Removes from {@code workerIds} the workers that are not in contact. */

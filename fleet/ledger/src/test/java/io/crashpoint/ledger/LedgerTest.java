@@ -153,17 +153,25 @@ final class LedgerTest extends LedgerFixture {
     worker.completeTasks(createResult(stopped, 0), createResult(repetition, 0));
     assertThat(worker.runMerge(listTasks(0)).outcomes()).hasSize(2);
 
-    other.stepMillis = 90_000;
+    other.stepMillis = 19_000;
     assertThat(other.exchangeTasks(0).overdueTasks()).isEmpty();
-    advanceTime(60, worker, other);
+    other.stepMillis = 21_000;
     Lease hanging = other.leases.get(0);
     assertThat(other.exchangeTasks(0).overdueTasks()).containsExactly(hanging.getKey());
     other.completeTasks(Completion.createFailure(hanging, "overdue", other.step));
-    Exchange.Response response = worker.exchangeTasks(1);
+    Lease retry = worker.leaseTask();
+    assertThat(retry.failedSteps()).isEmpty();
+    worker.step = other.step;
+    worker.stepMillis = 74_000;
+    assertThat(worker.exchangeTasks(0).overdueTasks()).isEmpty();
+    worker.stepMillis = 76_000;
+    assertThat(worker.exchangeTasks(0).overdueTasks()).containsExactly(hanging.getKey());
+    worker.completeTasks(Completion.createFailure(retry, "overdue", worker.step));
+    Exchange.Response response = other.exchangeTasks(1);
     assertThat(response.leases().get(0).failedSteps())
         .containsExactly(new FailedStep("hanging seed", "overdue"));
     assertThat(response.stoppedTasks()).containsExactly(hanging.getKey());
-    worker.completeTasks(createResult(response.leases().get(0), 0));
+    other.completeTasks(createResult(response.leases().get(0), 0));
     MergeInput last = worker.runMerge(endCampaign());
     assertThat(last.drained()).isTrue();
     assertThat(last.outcomes()).hasSize(1);

@@ -66,6 +66,7 @@ final class RunningTask {
   synchronized void startLoading() {
     updateClock();
     stepNanos = 0;
+    recordProgress();
   }
 
   synchronized void startStep(String description) {
@@ -114,7 +115,7 @@ final class RunningTask {
     return new Exchange.HeldTask(
         lease,
         slowStep,
-        executing && !waiting ? TimeUnit.NANOSECONDS.toMillis(stepNanos - progressNanos) : 0,
+        waiting ? 0 : TimeUnit.NANOSECONDS.toMillis(stepNanos - progressNanos),
         bound);
   }
 

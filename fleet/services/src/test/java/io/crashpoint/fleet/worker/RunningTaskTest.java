@@ -26,6 +26,13 @@ final class RunningTaskTest {
   }
 
   @Test
+  void reportsStallBeforeFirstStep() throws InterruptedException {
+    task.startLoading();
+    Thread.sleep(50);
+    assertThat(task.describeTask().stepMillis()).isGreaterThanOrEqualTo(50);
+  }
+
+  @Test
   void stopsOnlyAfterRunsOfEarlierAttempt() throws InterruptedException {
     task.requestStop();
     assertThat(List.of(task.requestNextRun(), task.requestNextRun(), task.requestNextRun()))
