@@ -1,6 +1,7 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.ThrottledDatabase;
 import java.nio.file.Path;
 
 /**
@@ -23,11 +24,12 @@ public record Ledger(
       database.close();
       throw exception;
     }
+    Database throttled = new ThrottledDatabase(database);
     return new Ledger(
         database,
-        new CampaignTable(database),
-        new TaskTable(database),
-        new ArtifactTable(database));
+        new CampaignTable(throttled),
+        new TaskTable(throttled),
+        new ArtifactTable(throttled));
   }
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */

@@ -23,6 +23,9 @@ public final class Scheduler {
    */
   private static final long MAX_TICK_MILLIS = 2_000;
 
+  /** Bounds how long a dead worker keeps its tasks under overload. */
+  private static final long MAX_DELAY_MILLIS = 60_000;
+
   private static final long MIN_HEARTBEAT_MILLIS = 250;
   private static final long MAX_HEARTBEAT_MILLIS = 4_000;
 
@@ -33,7 +36,7 @@ public final class Scheduler {
    */
   public record Cycle(List<Exchange.Response> responses, int campaignCount, int workerCount) {}
 
-  private record Tick(long clockMillis, long wallMillis) {}
+  private record Tick(long clockMillis, long wallMillis, long delayMillis) {}
 
   private final Database database;
   private final String checkerId;
@@ -50,33 +53,51 @@ public final class Scheduler {
    */
   public Cycle runCycle(
       List<Exchange.Request> newRequests, List<Exchange.Request> waitingRequests) {
+    return runCycle(newRequests, waitingRequests, 0);
+  }
+
+  /**
+   * Runs a cycle of a coordinator whose requests wait {@code delayMillis} for their answers. Every
+   * coordinator then waits longer for a silent worker, whose heartbeat may be among them.
+   */
+  public Cycle runCycle(
+      List<Exchange.Request> newRequests,
+      List<Exchange.Request> waitingRequests,
+      long delayMillis) {
     return database.runLockedTransaction(
         transaction ->
             serveSessions(
                 transaction,
                 newRequests.stream().map(WorkerSession::new).toList(),
-                waitingRequests.stream().map(WorkerSession::new).toList()));
+                waitingRequests.stream().map(WorkerSession::new).toList(),
+                Math.min(delayMillis, MAX_DELAY_MILLIS)));
   }
 
   private Cycle serveSessions(
-      Transaction transaction, List<WorkerSession> arrived, List<WorkerSession> waiting)
+      Transaction transaction,
+      List<WorkerSession> arrived,
+      List<WorkerSession> waiting,
+      long ownDelayMillis)
       throws SQLException {
     Tick tick =
         transaction
             .queryFirst(
                 "SELECT max(millis), "
                     + database.getDialect().currentMillis()
-                    + " - coalesce(max(ticked_at), 0) FROM clock WHERE checker_id = ?",
-                row -> new Tick(row.getLong(1), row.getLong(2)),
+                    + " - coalesce(max(ticked_at), 0), max(delay_millis) FROM clock WHERE checker_id = ?",
+                row -> new Tick(row.getLong(1), row.getLong(2), row.getLong(3)),
                 checkerId)
             .orElseThrow();
     long clockMillis =
         tick.clockMillis() + Math.max(0, Math.min(tick.wallMillis(), MAX_TICK_MILLIS));
+    long delayMillis =
+        Math.max(ownDelayMillis, tick.delayMillis() - (clockMillis - tick.clockMillis()));
     transaction.deferUpdate(
-        "INSERT INTO clock VALUES (?, ?, ?) ON CONFLICT (checker_id) DO UPDATE SET millis = excluded.millis, ticked_at = clock.ticked_at + excluded.ticked_at",
+        "INSERT INTO clock VALUES (?, ?, ?, ?) ON CONFLICT (checker_id) DO UPDATE SET millis = excluded.millis, ticked_at = clock.ticked_at + excluded.ticked_at, delay_millis = excluded.delay_millis",
         checkerId,
         clockMillis,
-        tick.wallMillis());
+        tick.wallMillis(),
+        delayMillis);
 
     Map<String, RunningCampaign> campaigns =
         RunningCampaign.loadCampaigns(
@@ -92,7 +113,7 @@ public final class Scheduler {
     List<WorkerSession> leaving =
         sessions.stream().filter(session -> session.request.leaving()).toList();
     if (!leaving.isEmpty() || clockMillis / 1_000 != tick.clockMillis() / 1_000) {
-      workers.expireWorkers(leaving);
+      workers.expireWorkers(leaving, delayMillis);
       for (RunningCampaign campaign : campaigns.values()) {
         workers.removeExpiredIds(campaign.schedule.faultNumbersByWorker.keySet());
       }

@@ -102,7 +102,8 @@ final class Schema {
           """
           ALTER TABLE campaign ADD COLUMN system_properties BYTEA;
           ALTER TABLE open_task ADD COLUMN straggling BOOLEAN NOT NULL DEFAULT FALSE;
-          ALTER TABLE open_task ADD COLUMN started_at BIGINT NOT NULL DEFAULT 0
+          ALTER TABLE open_task ADD COLUMN started_at BIGINT NOT NULL DEFAULT 0;
+          ALTER TABLE clock ADD COLUMN delay_millis BIGINT NOT NULL DEFAULT 0
           """);
 
   /** The version that has both the tables of batches and those of tasks. */

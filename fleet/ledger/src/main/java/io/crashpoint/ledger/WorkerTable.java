@@ -58,8 +58,11 @@ final class WorkerTable {
     return List.copyOf(newest.values());
   }
 
-  /** Deletes the workers that leave or are silent, and queues their tasks again. */
-  void expireWorkers(List<WorkerSession> leaving) throws SQLException {
+  /**
+   * Deletes the workers that leave or are silent, and queues their tasks again. A heartbeat and the
+   * answer before it may each have waited {@code delayMillis} in a coordinator.
+   */
+  void expireWorkers(List<WorkerSession> leaving, long delayMillis) throws SQLException {
     List<Object[]> leavingIds =
         leaving.stream().map(session -> new Object[] {session.getWorkerId()}).toList();
     transaction.executeBatch(
@@ -69,7 +72,7 @@ final class WorkerTable {
     transaction.deferUpdate(
         "DELETE FROM worker WHERE (checker_id = ? AND seen_at < ?) OR checker_id IN (SELECT checker_id FROM clock WHERE ticked_at < (SELECT ticked_at FROM clock WHERE checker_id = ?) - ?)",
         checkerId,
-        clockMillis - CONTACT_TIMEOUT_MILLIS,
+        clockMillis - CONTACT_TIMEOUT_MILLIS - 2 * delayMillis,
         checkerId,
         BUILD_TIMEOUT_MILLIS);
     transaction.deferUpdate(

@@ -6,6 +6,7 @@ import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -280,5 +281,19 @@ final class WorkerFailureTest extends LedgerFixture {
     String check = submitCampaign(listTasks(1));
     assertThat(worker.leaseTask().campaignId()).isEqualTo(check);
     assertThat(other.leaseTask().getKey()).isEqualTo(lease.getKey());
+  }
+
+  @Test
+  void expiresNoWorkerWhoseHeartbeatWaitsInAnotherCoordinator() {
+    submitCampaign(listTasks(1));
+    worker.leaseTask();
+    for (int second = 0; second < 40; second += 2) {
+      scheduler.runCycle(List.of(), List.of(), 20_000);
+      advanceTime(2, other);
+    }
+    assertThat(other.exchangeTasks(1).leases()).isEmpty();
+
+    advanceTime(16, other);
+    assertThat(other.leaseTask().attempt()).isEqualTo(2);
   }
 }

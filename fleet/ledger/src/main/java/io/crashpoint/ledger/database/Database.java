@@ -31,6 +31,11 @@ public interface Database extends AutoCloseable {
 
   Dialect getDialect();
 
+  /** Returns how many transactions can be open at once. */
+  default int getConnectionCount() {
+    return 1;
+  }
+
   /** Returns only after a durable commit; otherwise throws {@link LedgerException}. */
   <T> T runTransaction(Work<T> work);
 

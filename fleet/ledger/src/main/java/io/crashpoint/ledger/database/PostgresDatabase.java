@@ -5,22 +5,33 @@ import com.zaxxer.hikari.HikariDataSource;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.util.regex.Pattern;
 import org.postgresql.util.HostSpec;
 
 /**
  * A pool of connections to whichever PostgreSQL host is the primary.
  *
  * <p>PostgreSQL commits locally and then waits for the standby. If that wait is cancelled, the
- * commit succeeds with only a warning and can vanish in a failover. So statements are never
- * cancelled, timeouts are on the socket, and a commit with a warning counts as failed. So does one
- * that follows a reload of the server's configuration, which can end that wait without a warning.
+ * commit succeeds with only a warning and can vanish in a failover. So commits are never cancelled,
+ * timeouts are on the socket, and a commit with a warning counts as failed. So does one that
+ * follows a reload of the server's configuration, which can end that wait without a warning.
  */
 final class PostgresDatabase implements Database {
   private static final Dialect DIALECT =
       new Dialect(
           "CAST(extract(epoch FROM statement_timestamp()) * 1000 AS BIGINT)",
           "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))");
-  private static final String CONNECTION_ERROR_CLASS = "08";
+  private static final int CONNECTION_COUNT = 8;
+
+  /** A connection error, or a lock timeout, which a deposed primary's stuck commit causes. */
+  private static final Pattern HOST_FAILURE_STATE = Pattern.compile("08...|55P03");
+
+  /**
+   * Below the socket timeout, after which the server would go on waiting for the lock, in a session
+   * without a client. It does not apply to the wait for a standby.
+   */
+  private static final String LOCK_TIMEOUT_SETTING = "SET lock_timeout = '7s'; ";
+
   private static final String NOT_DURABLE = "commits are not durable";
 
   /**
@@ -57,13 +68,15 @@ final class PostgresDatabase implements Database {
     dataSource = new PrimaryDataSource(url);
     config.setDataSource(dataSource);
     config.setAutoCommit(false);
-    config.setMaximumPoolSize(8);
+    config.setMaximumPoolSize(CONNECTION_COUNT);
     config.setMinimumIdle(2);
     config.setConnectionTimeout(3_000);
     config.setValidationTimeout(1_000);
     config.setInitializationFailTimeout(-1);
     config.setConnectionInitSql(
-        PLANNER_SETTINGS + DURABILITY_CHECK.formatted(url.getHosts().size() > 1, NOT_DURABLE));
+        PLANNER_SETTINGS
+            + LOCK_TIMEOUT_SETTING
+            + DURABILITY_CHECK.formatted(url.getHosts().size() > 1, NOT_DURABLE));
     config.setIsolateInternalQueries(true);
     config.setTransactionIsolation("TRANSACTION_READ_COMMITTED");
     pool = new HikariDataSource(config);
@@ -72,6 +85,11 @@ final class PostgresDatabase implements Database {
   @Override
   public Dialect getDialect() {
     return DIALECT;
+  }
+
+  @Override
+  public int getConnectionCount() {
+    return CONNECTION_COUNT;
   }
 
   @Override
@@ -97,7 +115,7 @@ final class PostgresDatabase implements Database {
       return value;
     } catch (SQLException exception) {
       if (host != null
-          && String.valueOf(exception.getSQLState()).startsWith(CONNECTION_ERROR_CLASS)) {
+          && HOST_FAILURE_STATE.matcher(String.valueOf(exception.getSQLState())).matches()) {
         // Connections that only read would otherwise stay with a deposed primary for ever.
         dataSource.demoteHost(host);
         pool.getHikariPoolMXBean().softEvictConnections();

@@ -25,6 +25,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
@@ -36,6 +37,7 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** The HTTP server: routes, authentication, health and metrics. */
 public final class Coordinator implements AutoCloseable {
+  private static final double DEGRADED_DELAY_SECONDS = 1;
   private static final int ACCEPT_QUEUE_SIZE = 4_096;
   private static final int MAX_PENDING_KIB = 256 << 10;
 
@@ -208,24 +210,20 @@ public final class Coordinator implements AutoCloseable {
     return connector;
   }
 
-  /** Needs no token, so it names no detail of the database. */
+  /**
+   * Needs no token, so it names no detail of the database. A slow coordinator answers 200, since a
+   * load balancer would otherwise remove all of them at once.
+   */
   private void checkHealth(Context context) {
-    if (isLedgerAvailable()) {
-      context.result("ok\n");
-    } else {
-      context.status(503).result("the ledger is unavailable\n");
-    }
-  }
-
-  private boolean isLedgerAvailable() {
+    double delaySeconds = dispatcher.getDelaySeconds();
     if (!dispatcher.isCommitting()) {
-      return false;
-    }
-    try {
-      ledger.campaigns().countWorkers();
-      return true;
-    } catch (LedgerException | NotDurableException exception) {
-      return false;
+      context.status(503).result("the ledger is unavailable\n");
+    } else if (delaySeconds > DEGRADED_DELAY_SECONDS) {
+      context.result(
+          String.format(
+              Locale.ROOT, "degraded: workers wait %.1f s for an answer\n", delaySeconds));
+    } else {
+      context.result("ok\n");
     }
   }
 

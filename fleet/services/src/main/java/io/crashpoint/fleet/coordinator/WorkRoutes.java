@@ -16,14 +16,20 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /** The requests of workers. */
 final class WorkRoutes implements AutoCloseable {
   /** The back-pressure budget that even the smallest exchange uses. */
   static final int MIN_EXCHANGE_KIB = 16;
+
+  /** An exchange without an answer by then is told to repeat, well before its client's timeout. */
+  private static final long PENDING_AFTER_MILLIS = 3_000;
 
   private static final long CACHED_ARTIFACT_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final int CACHED_SPECIFICATION_COUNT = 64;
@@ -61,6 +67,7 @@ final class WorkRoutes implements AutoCloseable {
     }
     commitTimer =
         Timer.builder("crashpoint.commit").publishPercentiles(0.5, 0.99).register(metrics);
+    metrics.gauge("crashpoint.exchanges.delay.seconds", dispatcher, Dispatcher::getDelaySeconds);
     metrics.gauge("crashpoint.workers", dispatcher, Dispatcher::getWorkerCount);
     metrics.gauge("crashpoint.campaigns.running", dispatcher, Dispatcher::getCampaignCount);
     metrics.gauge(
@@ -77,27 +84,45 @@ final class WorkRoutes implements AutoCloseable {
       throw new ServiceUnavailableResponse("too many exchanges are in progress");
     }
     Exchange.Request request = readRequest(context, permitCount);
-    Timer.Sample sample = Timer.start();
+    CompletableFuture<Exchange.Response> response = findOrSubmitRequest(request, permitCount);
     // Writing the response blocks on a slow worker, so it must not run on the dispatcher's thread.
     context.future(
         () ->
-            dispatcher
-                .submitRequest(request)
+            response
+                .copy()
+                .orTimeout(PENDING_AFTER_MILLIS, TimeUnit.MILLISECONDS)
                 .handleAsync(
-                    (response, failure) -> {
-                      capacity.release(permitCount);
-                      if (failure != null) {
-                        return context.status(503).result(String.valueOf(failure.getMessage()));
+                    (answer, failure) -> {
+                      if (failure instanceof TimeoutException) {
+                        return context.status(CoordinatorClient.PENDING_STATUS);
                       }
-                      if (!response.outcomes().isEmpty()) {
-                        sample.stop(commitTimer);
-                        response
-                            .outcomes()
-                            .forEach(outcome -> getResultCounter(outcome).increment());
-                      }
-                      return context.result(Codec.encodeValue(response));
+                      dispatcher.removeRequest(request);
+                      return failure == null
+                          ? context.result(Codec.encodeValue(answer))
+                          : context.status(503).result(String.valueOf(failure.getMessage()));
                     },
                     responsePool));
+  }
+
+  /** Releases {@code permitCount} once this copy of {@code request} is no longer held. */
+  private CompletableFuture<Exchange.Response> findOrSubmitRequest(
+      Exchange.Request request, int permitCount) {
+    CompletableFuture<Exchange.Response> earlier = dispatcher.findResponse(request);
+    if (earlier != null) {
+      capacity.release(permitCount);
+      return earlier;
+    }
+    Timer.Sample sample = Timer.start();
+    return dispatcher
+        .submitRequest(request)
+        .whenComplete(
+            (response, failure) -> {
+              capacity.release(permitCount);
+              if (failure == null && !response.outcomes().isEmpty()) {
+                sample.stop(commitTimer);
+                response.outcomes().forEach(outcome -> getResultCounter(outcome).increment());
+              }
+            });
   }
 
   /** Releases {@code permitCount} if the body is incomplete or malformed. */

@@ -42,6 +42,9 @@ public final class CoordinatorClient {
     T sendRequest() throws IOException, InterruptedException;
   }
 
+  /** Says that an exchange awaits its commit. Repeating the request collects the answer. */
+  public static final int PENDING_STATUS = 202;
+
   public static final int MAX_REQUEST_BYTES = 64 << 20;
 
   // Each bounds the time in which a request and its response make no progress.
@@ -50,6 +53,10 @@ public final class CoordinatorClient {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
   private static final int MIN_UPLINK_BYTES_PER_SECOND = 1_000;
+  private static final int MIN_TIMEOUT_EXTENSION_SECONDS = 10;
+
+  /** Bounds the wait for a coordinator that keeps answering {@link #PENDING_STATUS}. */
+  private static final Duration PENDING_TIMEOUT = Duration.ofMinutes(2);
 
   private static final String EXCHANGE_PATH = "work/exchange";
 
@@ -124,8 +131,13 @@ public final class CoordinatorClient {
 
   /** Returns the address of a campaign's page on the coordinator that is in use. */
   public URI locatePage(String campaignId) {
-    return urls.get(Math.floorMod(urlIndex.get(), urls.size()))
-        .resolve("/" + formatCampaignPath(campaignId));
+    return appendPath(
+        urls.get(Math.floorMod(urlIndex.get(), urls.size())), formatCampaignPath(campaignId));
+  }
+
+  /** Keeps the path of {@code url}, under which a proxy may serve the coordinator. */
+  private static URI appendPath(URI url, String path) {
+    return url.resolve(url.getRawPath().replaceFirst("/*$", "/") + path);
   }
 
   /**
@@ -261,12 +273,14 @@ public final class CoordinatorClient {
   /**
    * A body in the socket's buffer moves without visible progress. So {@code timeout} grows each
    * time that every coordinator has exceeded it, by at most the time that {@code bodyBytes} take on
-   * the slowest uplink.
+   * the slowest uplink, or that an overloaded coordinator takes to read a request.
    */
   private Duration extendTimeout(Duration timeout, String path, int bodyBytes) {
     int roundCount = timeoutCountsByPath.getOrDefault(path, 0) / urls.size();
     return timeout.plusSeconds(
-        Math.min(roundCount * timeout.toSeconds(), bodyBytes / MIN_UPLINK_BYTES_PER_SECOND));
+        Math.min(
+            roundCount * timeout.toSeconds(),
+            Math.max(MIN_TIMEOUT_EXTENSION_SECONDS, bodyBytes / MIN_UPLINK_BYTES_PER_SECOND)));
   }
 
   /** Throws {@link IllegalArgumentException} for a request that repeating cannot fix. */
@@ -282,14 +296,18 @@ public final class CoordinatorClient {
     int index = urlIndex.get();
     URI url = urls.get(Math.floorMod(index, urls.size()));
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(url.resolve("/v1/" + path))
+        HttpRequest.newBuilder(appendPath(url, "v1/" + path))
             .header("Authorization", token.formatHeader())
             .header(CHECKER_HEADER, checkerId);
     HttpTransfer.Response response;
     try {
-      response =
-          HttpTransfer.sendRequest(
-              httpClient, request, method, body, extendTimeout(timeout, path, body.length));
+      long startNanos = System.nanoTime();
+      do {
+        response =
+            HttpTransfer.sendRequest(
+                httpClient, request, method, body, extendTimeout(timeout, path, body.length));
+      } while (response.status() == PENDING_STATUS
+          && System.nanoTime() - startNanos < PENDING_TIMEOUT.toNanos());
       timeoutCountsByPath.remove(path);
     } catch (ExecutionException | TimeoutException | CancellationException exception) {
       if (exception instanceof TimeoutException) {

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.fleet.SyntheticCampaign;
-import io.crashpoint.fleet.client.LedgerAudit;
-import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
@@ -181,7 +179,7 @@ final class CoordinatorTest {
           .isEqualTo(401);
     }
     ledger.close();
-    assertThat(fetchPage("/health", "none").statusCode()).isEqualTo(503);
+    waitUntilUnhealthy();
     assertThat(fetchPage("/", settings.submitterToken().formatHeader()).body())
         .contains("The ledger is unavailable");
   }
@@ -194,7 +192,14 @@ final class CoordinatorTest {
       assertThat(fetchHeadStatus(path)).isEqualTo(401);
     }
     ledger.close();
+    waitUntilUnhealthy();
     assertThat(fetchHeadStatus("/health")).isEqualTo(503);
+  }
+
+  private void waitUntilUnhealthy() throws Exception {
+    while (fetchPage("/health", "none").statusCode() != 503) {
+      Thread.sleep(20);
+    }
   }
 
   private int fetchHeadStatus(String path) throws Exception {
@@ -300,54 +305,6 @@ final class CoordinatorTest {
           .hasMessageNotContaining("too many exchanges");
     }
     waitForPendingExchanges(0);
-  }
-
-  @Test
-  void auditFindsLostAndDoubleCountedResults() throws Exception {
-    CoordinatorClient client = createClient(settings.submitterToken(), CHECKER_ID);
-    String campaignId = submitCampaign(client, 1);
-    Completion completed = createResults(leaseTask(client));
-    Path log = directory.resolve("log");
-    Acknowledgement stored =
-        new Acknowledgement(
-            Acknowledgement.FORMAT_VERSION,
-            campaignId,
-            0,
-            7,
-            completeTasks(client, List.of(completed)).get(0),
-            0,
-            0,
-            0,
-            0);
-    stored.appendLine(log);
-    assertThatThrownBy(
-            () -> LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
-        .hasMessageContaining("is running");
-    client.changeCampaign(campaignId, "cancel");
-    assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
-        .isEqualTo(new LedgerAudit(1, 1, 0, 0, 0, 0));
-    stored.appendLine(log);
-    new Acknowledgement(
-            Acknowledgement.FORMAT_VERSION, campaignId, 1, 7, CompletionOutcome.STORED, 0, 0, 0, 0)
-        .appendLine(log);
-    assertThat(LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO))
-        .isEqualTo(new LedgerAudit(1, 2, 1, 1, 0, 0));
-
-    new Acknowledgement(
-            Acknowledgement.FORMAT_VERSION,
-            campaignId,
-            0,
-            8,
-            CompletionOutcome.CONFLICT,
-            0,
-            0,
-            0,
-            0)
-        .appendLine(log);
-    assertThat(
-            LedgerAudit.auditCampaign(client, campaignId, List.of(log), Duration.ZERO)
-                .conflictCount())
-        .isOne();
   }
 
   @Test

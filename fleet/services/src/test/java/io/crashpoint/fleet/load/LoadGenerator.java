@@ -182,17 +182,25 @@ public final class LoadGenerator {
               lease == null ? 2_000 : 0,
               reports,
               false);
+      postRequest(Codec.encodeValue(request));
+    }
+
+    private void postRequest(byte[] body) {
       httpClient
           .sendAsync(
               HttpRequest.newBuilder(urls.get(urlIndex % urls.size()).resolve("/v1/work/exchange"))
                   .timeout(Duration.ofSeconds(5))
                   .header("Authorization", token.formatHeader())
                   .header(CoordinatorClient.CHECKER_HEADER, checkerId)
-                  .POST(HttpRequest.BodyPublishers.ofByteArray(Codec.encodeValue(request)))
+                  .POST(HttpRequest.BodyPublishers.ofByteArray(body))
                   .build(),
               HttpResponse.BodyHandlers.ofByteArray())
           .whenCompleteAsync(
               (response, failure) -> {
+                if (failure == null && response.statusCode() == CoordinatorClient.PENDING_STATUS) {
+                  postRequest(body);
+                  return;
+                }
                 sending = false;
                 if (failure == null && response.statusCode() == 200) {
                   applyResponse(Codec.decodeValue(response.body(), Exchange.Response.class));
