@@ -288,7 +288,7 @@ public final class ValidationBenchmark {
   private static String classifyTrace(Trace trace, List<TraceRecord> kept, BitSet dropped)
       throws IOException {
     Verdict verdict = trace.validate(kept).verdict();
-    if (verdict != Verdict.PASS) {
+    if (verdict != Verdict.PASS && verdict != Verdict.PARTIAL_PASS) {
       return verdict == Verdict.VIOLATION ? "rejected" : "inconclusive";
     }
     String filling = new FillingSearch(trace.manifest(), trace.records(), dropped).findFilling();

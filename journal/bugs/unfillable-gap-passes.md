@@ -1,8 +1,8 @@
 # `validate` passes some traces that no filling of their gaps explains
 
-- State: open
+- State: fixed
 - Found by: a benchmark
-- Test: `known-bugs/unfillable-gap-passes/repro`
+- Test: `ValidateCommandTest.traceThatNoFillingExplainsIsNoPass`, `LegalBehaviourTest.givesNoPassIfAnyOneEventIsMissing`, `GapEnumerationTest`
 
 ## Symptom
 
@@ -15,7 +15,12 @@ Each rule asks only whether a gap can hide what that rule needs, so one missing 
 
 ## Fix
 
-Partly fixed: old gaps expire, and the hidden events of elections and [commits](short-gap-excuses-commit.md) are counted. An exact
+Such a trace now gets `partial-pass` and exit status 4, with a list of what is missing. Only a complete, ordered trace can `pass`
+([partial pass](../partial-pass.md)).
+
+## Earlier attempts
+
+These reject more traces, and stay. Old gaps expire, and the hidden events of elections and [commits](short-gap-excuses-commit.md) are counted. An exact
 answer needs a search of all fillings, which grows exponentially with the gap.
 
 The first reproduction had an acknowledgement and a campaign that each needed a notice. It is rejected now: if a message needs a

@@ -8,7 +8,9 @@ final class ExitStatus {
   static final int VIOLATION = 1;
   static final int BAD_INPUT = 2;
   static final int UNDECIDED = 3;
-  static final int KNOWN_VIOLATIONS = 4;
+
+  /** No violation counts, but the result is no pass: findings are muted, or events are missing. */
+  static final int QUALIFIED_PASS = 4;
 
   /** Only the launcher sees it: see {@link JvmRestart}. */
   static final int RESTART = 75;
@@ -26,7 +28,7 @@ final class ExitStatus {
       case PASS -> PASS;
       case VIOLATION -> VIOLATION;
       case INCONCLUSIVE, ERROR -> UNDECIDED;
-      case KNOWN_VIOLATIONS -> KNOWN_VIOLATIONS;
+      case KNOWN_VIOLATIONS, PARTIAL_PASS -> QUALIFIED_PASS;
     };
   }
 }

@@ -31,7 +31,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "validate",
     description = "Checks a recorded trace, which may have gaps, against the protocol model.",
-    footer = "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error.")
+    footer =
+        "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error, 4 partial pass (no violation, but events or their order are missing).")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ValidateCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;
@@ -98,6 +99,8 @@ final class ValidateCommand implements Callable<Integer> {
     }
     ArrayNode reasons = root.putArray("undecided_reasons");
     result.undecidedReasons().forEach(reasons::add);
+    ArrayNode missing = root.putArray("not_observed");
+    listUnobserved(result, ordered).forEach(missing::add);
     ArrayNode nodes = root.putArray("nodes");
     for (NodeCoverage node : result.coverage()) {
       nodes
@@ -123,16 +126,24 @@ final class ValidateCommand implements Callable<Integer> {
               + violation.sequence()
               + "\n");
     }
-    result.coverage().forEach(node -> addUnobserved(lines, node));
-    if (!ordered) {
-      lines.add(
-          "not observed: an order across nodes, so reads and followers' commits were not compared with the time of a leader's commit");
-    }
+    lines.addAll(listUnobserved(result, ordered));
     if (result.verdict() == Verdict.INCONCLUSIVE) {
       result.undecidedReasons().forEach(reason -> lines.add("undecided: " + reason));
     }
     lines.add(ValueType.formatName(result.verdict()) + ": " + countEvents(result) + " events");
     return String.join("\n", lines);
+  }
+
+  private static List<String> listUnobserved(ValidationResult result, boolean ordered) {
+    List<String> lines = new ArrayList<>();
+    result.coverage().forEach(node -> addUnobserved(lines, node));
+    if (!ordered) {
+      lines.add(
+          "not observed: an order across nodes, so reads and followers' commits were not compared with the time of a leader's commit");
+      lines.add(
+          "not observed: the events past the end of each file, which may hold a commit or a vote that a rule relied on");
+    }
+    return lines;
   }
 
   private static void addUnobserved(List<String> lines, NodeCoverage node) {

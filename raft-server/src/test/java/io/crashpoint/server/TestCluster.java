@@ -253,7 +253,7 @@ final class TestCluster implements AutoCloseable {
     TraceDirectoryReader reader = new TraceDirectoryReader(directory.getTraceDirectory());
     ValidationResult result =
         UnorderedValidator.validateTrace(reader.getManifest(), reader::readByNode);
-    assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.PASS);
+    assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.PARTIAL_PASS);
   }
 
   JsonNode waitForStatus(int nodeId, String description, Predicate<JsonNode> condition)

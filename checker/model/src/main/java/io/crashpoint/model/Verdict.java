@@ -7,5 +7,7 @@ public enum Verdict {
   INCONCLUSIVE,
   ERROR,
   /** Only a campaign has it: runs violated, every finding is muted, and nothing else is wrong. */
-  KNOWN_VIOLATIONS
+  KNOWN_VIOLATIONS,
+  /** Nothing violates, but events or their order are missing, so some checks were not exact. */
+  PARTIAL_PASS
 }

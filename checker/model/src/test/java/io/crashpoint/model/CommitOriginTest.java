@@ -49,21 +49,21 @@ class CommitOriginTest {
   @Test
   void acceptsAQuorumOfTheLeadersOwnTerm() {
     changeLeader().replicateLog(B, C);
-    assertThat(commitByCount().verdict()).isEqualTo(Verdict.PASS);
+    assertThat(commitByCount().verdict()).isEqualTo(Verdict.PARTIAL_PASS);
   }
 
   @Test
   void acceptsTheObservedCommitOfTheEarlierLeader() {
     script.commitIndex(A, 2).deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0);
     changeLeader();
-    assertThat(commitByCount().verdict()).isEqualTo(Verdict.PASS);
+    assertThat(commitByCount().verdict()).isEqualTo(Verdict.PARTIAL_PASS);
   }
 
   @Test
   void acceptsACommitIndexThatAVoterPassedOn() {
     skipEvent(A).deliverLeaderMessage(A, C, Kind.HEARTBEAT, 0).commitIndex(C, 2);
     changeLeader();
-    assertThat(commitByCount().verdict()).isEqualTo(Verdict.PASS);
+    assertThat(commitByCount().verdict()).isEqualTo(Verdict.PARTIAL_PASS);
   }
 
   /** A's gap may hide the commit that its heartbeat announces, and B's gap such a heartbeat. */

@@ -118,7 +118,9 @@ class GapEnumerationTest {
 
   private boolean isRejected(String pattern) {
     Script script = createTrace(pattern);
-    return script.validateByNode(script.records).verdict() == Verdict.VIOLATION;
+    Verdict verdict = script.validateByNode(script.records).verdict();
+    assertThat(verdict).as(pattern).isNotEqualTo(Verdict.PASS);
+    return verdict == Verdict.VIOLATION;
   }
 
   private static long countDrops(String pattern) {

@@ -8,7 +8,7 @@ import static io.crashpoint.model.Script.D;
 import static io.crashpoint.model.Script.JOINT;
 import static io.crashpoint.model.Script.createCluster;
 import static io.crashpoint.model.TraceAssertions.INCONCLUSIVE;
-import static io.crashpoint.model.TraceAssertions.PASS;
+import static io.crashpoint.model.TraceAssertions.PARTIAL_PASS;
 import static io.crashpoint.model.TraceAssertions.assertOutcome;
 
 import io.crashpoint.trace.Event;
@@ -46,7 +46,7 @@ class HiddenEntryTest {
   })
   void checksALaterCommit(boolean onApply, int hiddenCount, String expected) {
     Script script = dropAppends(createHistory(onApply), 2, 1 + hiddenCount);
-    assertOutcome(script.proposeCommand(A).saveEntries(A, B), PASS);
+    assertOutcome(script.proposeCommand(A).saveEntries(A, B), PARTIAL_PASS);
     assertOutcome(script.proposeCommand(A).saveEntries(A), expected);
   }
 
@@ -90,6 +90,6 @@ class HiddenEntryTest {
         .records
         .removeIf(record -> record.event() instanceof Event.ConfigurationChanged);
     assertOutcome(script, INCONCLUSIVE);
-    assertOutcome(script.proposeConfiguration(A, JOINT).saveEntries(A, B), PASS);
+    assertOutcome(script.proposeConfiguration(A, JOINT).saveEntries(A, B), PARTIAL_PASS);
   }
 }

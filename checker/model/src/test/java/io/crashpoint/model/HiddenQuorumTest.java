@@ -6,7 +6,7 @@ import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.Script.D;
 import static io.crashpoint.model.Script.E;
 import static io.crashpoint.model.Script.createCluster;
-import static io.crashpoint.model.TraceAssertions.PASS;
+import static io.crashpoint.model.TraceAssertions.PARTIAL_PASS;
 import static io.crashpoint.model.TraceAssertions.assertOutcome;
 
 import io.crashpoint.trace.Configuration;
@@ -21,7 +21,7 @@ class HiddenQuorumTest {
   private static final String NO_QUORUM = "too-few-acknowledgements";
 
   @ParameterizedTest
-  @CsvSource({"1," + NO_QUORUM, "2,PASS"})
+  @CsvSource({"1," + NO_QUORUM, "2,PARTIAL_PASS"})
   void countsTheMissingNoticeAndAcknowledgement(int missingCount, String expected) {
     assertOutcome(
         createCluster().proposeCommand(A).skipEvents(A, missingCount).commitIndex(A, 2), expected);
@@ -30,7 +30,8 @@ class HiddenQuorumTest {
   @Test
   void acceptsOneMissingAcknowledgement() {
     assertOutcome(
-        createCluster().proposeCommand(A).syncLog(A).skipEvents(A, 1).commitIndex(A, 2), PASS);
+        createCluster().proposeCommand(A).syncLog(A).skipEvents(A, 1).commitIndex(A, 2),
+        PARTIAL_PASS);
   }
 
   @Test
@@ -39,7 +40,7 @@ class HiddenQuorumTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2," + NO_QUORUM, "3,PASS"})
+  @CsvSource({"2," + NO_QUORUM, "3,PARTIAL_PASS"})
   void countsALongerGapOfANodeThatStillLeadsLater(int missingCount, String expected) {
     Script script =
         new Script(ProtocolProfile.JOINT_CONSENSUS, new Configuration(0b11111, 0, 0), 5)
@@ -60,11 +61,11 @@ class HiddenQuorumTest {
             .electLeader(B, 2, C)
             .saveEntries(B, C)
             .deliverMessage(B, A, new Message(Message.Kind.HEARTBEAT, 2, 0, 0, false));
-    assertOutcome(script.skipEvents(A, 1).commitIndex(A, 2), PASS);
+    assertOutcome(script.skipEvents(A, 1).commitIndex(A, 2), PARTIAL_PASS);
   }
 
   @ParameterizedTest
-  @CsvSource({"1,INCONCLUSIVE", "2,PASS"})
+  @CsvSource({"1,INCONCLUSIVE", "2,PARTIAL_PASS"})
   void passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap(int recoveredIndex, String expected) {
     Script script =
         createCluster()

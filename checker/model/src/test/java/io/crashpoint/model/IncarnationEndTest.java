@@ -7,6 +7,7 @@ import static io.crashpoint.model.Script.D;
 import static io.crashpoint.model.Script.E;
 import static io.crashpoint.model.Script.createCluster;
 import static io.crashpoint.model.TraceAssertions.INCONCLUSIVE;
+import static io.crashpoint.model.TraceAssertions.PARTIAL_PASS;
 import static io.crashpoint.model.TraceAssertions.PASS;
 import static io.crashpoint.model.TraceAssertions.assertOrdered;
 import static io.crashpoint.model.TraceAssertions.assertOutcome;
@@ -156,7 +157,7 @@ class IncarnationEndTest {
     script.records.removeIf(record -> record.node() == A && record.sequence() >= tailStart);
     assertUnordered(script.startNode(A).recoverNode(A, 2), PASS);
     // Without a peer's receipt, the same records are a complete trace with an invented entry.
-    assertOrdered(script, replicated ? PASS : INCONCLUSIVE);
+    assertOrdered(script, replicated ? PARTIAL_PASS : INCONCLUSIVE);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.Script.createCluster;
 import static io.crashpoint.model.TraceAssertions.INCONCLUSIVE;
+import static io.crashpoint.model.TraceAssertions.PARTIAL_PASS;
 import static io.crashpoint.model.TraceAssertions.PASS;
 import static io.crashpoint.model.TraceAssertions.assertOrdered;
 import static io.crashpoint.model.TraceAssertions.assertOutcome;
@@ -45,7 +46,7 @@ class LeadershipEndTest {
   void acceptsACommitInAResumedLeadership() {
     assertOutcome(
         createPendingWrite().emitEvent(A, new Event.BecameLeader(1)).saveEntries(A, B), PASS);
-    assertOutcome(createPendingWrite().skipEvents(A, 1).saveEntries(A, B), PASS);
+    assertOutcome(createPendingWrite().skipEvents(A, 1).saveEntries(A, B), PARTIAL_PASS);
   }
 
   @Test

@@ -76,7 +76,7 @@ class SendRestorerTest {
 
   /** Unless it is known to be a send, the missing event may be the leader's durability notice. */
   @ParameterizedTest
-  @CsvSource({"true,VIOLATION", "false,PASS"})
+  @CsvSource({"true,VIOLATION", "false,PARTIAL_PASS"})
   void closesAGapOnlyIfTheManifestDeclaresOrderedIds(boolean orderedMessageIds, Verdict expected) {
     Script script = Script.createCluster().proposeCommand(A).replicateLog(A, B);
     long missingSequence = script.nodes[A].sequence;

@@ -5,6 +5,7 @@ import static io.crashpoint.model.Script.ABC;
 import static io.crashpoint.model.Script.B;
 import static io.crashpoint.model.Script.C;
 import static io.crashpoint.model.Script.createCluster;
+import static io.crashpoint.model.TraceAssertions.PARTIAL_PASS;
 import static io.crashpoint.model.TraceAssertions.PASS;
 import static io.crashpoint.model.TraceAssertions.assertOutcome;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -75,7 +76,8 @@ class SnapshotContentTest {
         };
     Event saved = new Event.SnapshotSaved(script.getMetadata(script.nodes[B].log.subList(0, 2)));
     assertOutcome(
-        script.recoverNode(B, script.nodes[B].log, 0, replayLog).emitEvent(B, saved), PASS);
+        script.recoverNode(B, script.nodes[B].log, 0, replayLog).emitEvent(B, saved),
+        captureDropped ? PARTIAL_PASS : PASS);
     assertOutcome(
         script.restartNode(B, replayLog).emitEvent(B, saved), "index-disagrees-with-content");
   }

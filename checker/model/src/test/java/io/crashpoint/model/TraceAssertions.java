@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 /** Asserts the outcome of a trace: the cause of its first violation, or else its verdict. */
 final class TraceAssertions {
   static final String PASS = "PASS";
+  static final String PARTIAL_PASS = "PARTIAL_PASS";
   static final String INCONCLUSIVE = "INCONCLUSIVE";
 
   private TraceAssertions() {}
@@ -35,9 +36,11 @@ final class TraceAssertions {
     }
   }
 
+  /** A trace that passes with its order gets a partial pass without it. */
   static void assertUnordered(Script script, String expected) {
+    String unordered = expected.equals(PASS) ? PARTIAL_PASS : expected;
     validateInEveryNodeOrder(script, script.records)
-        .forEach(result -> assertResult(result, expected));
+        .forEach(result -> assertResult(result, unordered));
   }
 
   private static void assertResult(ValidationResult result, String expected) {

@@ -34,7 +34,7 @@ class UnorderedValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,VIOLATION", "2,PASS"})
+  @CsvSource({"1,VIOLATION", "2,PARTIAL_PASS"})
   void usesTheLeadersRecordOfAnAcknowledgementInALostTail(int lastIndex, Verdict expected) {
     Script script = Script.createCluster();
     long tailStart = script.nodes[B].sequence;
@@ -70,7 +70,7 @@ class UnorderedValidatorTest {
             .installSnapshot(A, C);
     assertThat(
             validateWithout(script, record -> record.event() instanceof Event.Recovered).verdict())
-        .isEqualTo(Verdict.PASS);
+        .isEqualTo(Verdict.PARTIAL_PASS);
   }
 
   @Test
@@ -195,7 +195,7 @@ class UnorderedValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,INCONCLUSIVE", "2,PASS"})
+  @CsvSource({"1,INCONCLUSIVE", "2,PARTIAL_PASS"})
   void leavesALossUndecidedOnADiskOfUnknownOrigin(int lastIndex, Verdict expected) {
     Script script =
         Scenarios.createSavedWrite()
@@ -238,7 +238,7 @@ class UnorderedValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,VIOLATION", "1,PASS"})
+  @CsvSource({"0,VIOLATION", "1,PARTIAL_PASS"})
   void findsAWriteThatALeaderAcknowledgesBeforeItsCommit(int missingCount, Verdict expected) {
     Script script = Script.createCluster().proposeCommand(A).syncLog(A).replicateLog(A, B);
     script.nodes[A].sequence += missingCount;
@@ -248,7 +248,7 @@ class UnorderedValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true,PASS", "false,INCONCLUSIVE"})
+  @CsvSource({"true,PARTIAL_PASS", "false,INCONCLUSIVE"})
   void excusesALostUncommittedEntryOnlyByAConflictingLeader(boolean conflicting, Verdict expected) {
     Script script = Script.createCluster().proposeCommand(A).syncLog(A);
     if (conflicting) {

@@ -21,7 +21,7 @@ class ValidationWorkTest {
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     long initialBytes = threads.getCurrentThreadAllocatedBytes();
     assertOrdered(script, PASS);
-    assertThat(script.validateByNode(script.records).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(script.validateByNode(script.records).verdict()).isEqualTo(Verdict.PARTIAL_PASS);
     return threads.getCurrentThreadAllocatedBytes() - initialBytes;
   }
 

@@ -16,7 +16,7 @@ public record Check(String name, Verdict verdict, String detail) {
   public String getLabel() {
     return switch (verdict) {
       case PASS -> "ok";
-      case INCONCLUSIVE -> "incomplete";
+      case INCONCLUSIVE, PARTIAL_PASS -> "incomplete";
       case VIOLATION, KNOWN_VIOLATIONS, ERROR -> "error";
     };
   }

@@ -245,7 +245,9 @@ public final class TraceValidator implements EventSink {
     List<String> reasons =
         new ArrayList<>(outcomes == null ? coverage.listShortfalls() : outcomes.listShortfalls());
     reasons.addAll(model.undecidedReasons);
-    Verdict verdict = reasons.isEmpty() ? Verdict.PASS : Verdict.INCONCLUSIVE;
+    // Rules make allowances for missing events only while the model is incomplete.
+    Verdict accepted = model.complete ? Verdict.PASS : Verdict.PARTIAL_PASS;
+    Verdict verdict = reasons.isEmpty() ? accepted : Verdict.INCONCLUSIVE;
     return new ValidationResult(
         violations.isEmpty() ? verdict : Verdict.VIOLATION,
         List.copyOf(violations),

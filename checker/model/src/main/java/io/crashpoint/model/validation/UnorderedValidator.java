@@ -74,7 +74,8 @@ public final class UnorderedValidator {
       causalCheck.findViolations().forEach(lastPass::addViolation);
     }
     ValidationResult result = lastPass.finishTrace(firstPass);
-    if (result.verdict() != Verdict.PASS || !FileEndCheck.limitLeaders(lastPass, restored)) {
+    if (result.verdict() != Verdict.PARTIAL_PASS
+        || !FileEndCheck.limitLeaders(lastPass, restored)) {
       return result;
     }
     // No rule requires a message for a follower's commit, so a recorder may have omitted it.

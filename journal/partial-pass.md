@@ -1,0 +1,33 @@
+# A trace with gaps gets a partial pass
+
+## Problem
+
+`validate` said `pass` for traces that no filling of their gaps explains ([the bug](bugs/unfillable-gap-passes.md)). Each rule asks alone
+whether a gap can hide what it needs, so one missing event can satisfy two rules. A gate read exit status 0, and the lines
+`not observed` above the verdict changed nothing.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More rules for single gaps | Three rounds took the unrejected traces of `GapEnumerationTest` with one dropped event from 10,940 to 8,107 of 32,768. The package `partial` grew from 1,378 to 2,376 lines |
+| Search the fillings | It rejected 5 of 15 good traces, and took 236 s for 24,032 events |
+| Call every trace with a gap `inconclusive` | Sound, but it merges a recording that shows nothing with one that lacks a timer event |
+| Each rule reports when it relies on a gap | Not built. `rules` and `outcome` read the gap state in about 40 places, and `Model.complete` in more. One place that forgets to report is a false pass again |
+| `pass` only while `Model.complete` holds | Chosen |
+
+## Decision
+
+`Model.complete` is true only while every event was seen in real-time order. A gap, a lost tail or a disk of unknown origin clears it, and
+an unordered pass starts without it. While it holds, the rules are those that judge a simulated run. So `TraceValidator.finishTrace`
+gives `pass` only with that flag, and `partial-pass` (exit status 4) otherwise. A new rule cannot forget this. Rejections and
+inconclusive answers are unchanged.
+
+## Cost
+
+A real cluster's trace never gets `pass`, even without a gap. That is accurate: it has no order across nodes, so reads are compared only along
+messages, and the end of each file may hide a commit. A gap that hides only a timer event also gives `partial-pass`, since nothing
+says what it hid.
+
+An unordered trace could earn `pass` through a witness: one order of its events that the complete rules accept. That needs a merge of the files
+by their messages, and would still not test reads against real time. It was not built.
