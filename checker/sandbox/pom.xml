@@ -72,6 +72,9 @@
         <configuration>
           <!-- The hosts file replaces the real resolver, so that no test can send a query. -->
           <argLine>--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED --add-opens=java.base/jdk.internal.module=ALL-UNNAMED -Xmx2g ${test.jvm.options} "-Djdk.net.hosts.file=${project.build.testOutputDirectory}/hosts"</argLine>
+          <environmentVariables>
+            <APP_MODE>host</APP_MODE>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

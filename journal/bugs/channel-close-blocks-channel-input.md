@@ -1,8 +1,8 @@
 # Closing a channel and its input stream blocks the run
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `known-bugs/channel-close-blocks-channel-input/repro`
+- Test: `RealJvmComparisonTest.awaitsConcurrentCloseOfChannel`
 
 ## Symptom
 
@@ -16,5 +16,6 @@ The channel calls the file's `close` under the JDK's real monitor. The JDK's inp
 
 ## Fix
 
-None was tried. The channel's `close` is final, so the call cannot be deferred as for [a close of the file](stream-close-blocks-channel-input.md).
-Omitting it would drop a correct library's sync. Each class of the JDK that closes a channel needs a wrapper.
+`Channels.newInputStream`, `Channels.newReader` and a `Scanner` over a file's channel now wait for the simulated monitor before they close it,
+as the output stream and the writer did. The channel's `close` is final, so the call cannot be deferred as for
+[a close of the file](stream-close-blocks-channel-input.md).

@@ -1,8 +1,8 @@
 # A workload that sets a factory for sockets, content handlers or JNDI does not load
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `known-bugs/second-loader-repeats-rare-factory/repro`
+- Test: `FactoryRegistrationTest`
 
 ## Symptom
 
@@ -15,4 +15,5 @@ The reference instance's class loader [runs the initializer again](second-loader
 
 ## Fix
 
-None. Each of these needs its own dispatcher, like the URL handler factory. Removing the loader would replace this error with a false pass.
+`FactoryCalls` gives the JDK one dispatcher for content handlers, and one for each builder of `NamingManager`.
+The four socket factories are ignored: a target opens no real socket, and a worker's own connections must not use its factory.

@@ -184,6 +184,11 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
   }
 
   @Override
+  public Map<String, String> getEnvironmentVariables() {
+    return classes.getEnvironmentVariables();
+  }
+
+  @Override
   public Map<Class<?>, Object> getRegistrations() {
     return registrations;
   }

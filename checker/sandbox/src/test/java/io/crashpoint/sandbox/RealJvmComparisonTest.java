@@ -230,7 +230,16 @@ class RealJvmComparisonTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"channel", "methodReference", "channelStream", "stream"})
+  @ValueSource(
+      strings = {
+        "channel",
+        "methodReference",
+        "channelStream",
+        "channelInput",
+        "channelReader",
+        "scanner",
+        "stream"
+      })
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void awaitsConcurrentCloseOfChannel(String kind, @TempDir Path directory) throws Exception {
     assertThat(

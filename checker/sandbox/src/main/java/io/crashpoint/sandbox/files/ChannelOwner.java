@@ -3,10 +3,15 @@ package io.crashpoint.sandbox.files;
 import io.crashpoint.disk.DiskChannel;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.io.Closeable;
+import java.io.FilterInputStream;
+import java.io.FilterReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +76,35 @@ public final class ChannelOwner implements Closeable {
       public void close() throws IOException {
         awaitClose(channel);
         output.close();
+      }
+    };
+  }
+
+  /** Returns a stream over {@code channel} whose {@code close} calls {@link #awaitClose}. */
+  static InputStream createInputStream(ReadableByteChannel channel) {
+    InputStream input = Channels.newInputStream(channel);
+    if (findOwner(channel) == null) {
+      return input;
+    }
+    return new FilterInputStream(input) {
+      @Override
+      public void close() throws IOException {
+        awaitClose(channel);
+        super.close();
+      }
+    };
+  }
+
+  /** Returns {@code reader}, which is over {@code channel}, with such a {@code close}. */
+  static Reader guardReader(Reader reader, ReadableByteChannel channel) {
+    if (findOwner(channel) == null) {
+      return reader;
+    }
+    return new FilterReader(reader) {
+      @Override
+      public void close() throws IOException {
+        awaitClose(channel);
+        super.close();
       }
     };
   }

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
+import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.channels.WritableByteChannel;
 import java.nio.charset.Charset;
+import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CharsetEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.CopyOption;
@@ -163,6 +165,40 @@ public final class StreamCalls {
     return input.getClass() == SimulatedFileInputStream.class
         ? ((SimulatedFileInputStream) input).getChannel()
         : Channels.newChannel(input);
+  }
+
+  @Replaces(Channels.class)
+  public static InputStream newInputStream(ReadableByteChannel channel) {
+    return ChannelOwner.createInputStream(channel);
+  }
+
+  @Replaces(Channels.class)
+  public static Reader newReader(ReadableByteChannel channel, String charsetName) {
+    return newReader(channel, Charset.forName(charsetName));
+  }
+
+  @Replaces(Channels.class)
+  public static Reader newReader(ReadableByteChannel channel, Charset charset) {
+    return newReader(channel, charset.newDecoder(), -1);
+  }
+
+  @Replaces(Channels.class)
+  public static Reader newReader(
+      ReadableByteChannel channel, CharsetDecoder decoder, int bufferBytes) {
+    return ChannelOwner.guardReader(Channels.newReader(channel, decoder, bufferBytes), channel);
+  }
+
+  /** Stands for the reader that a {@link java.util.Scanner} creates over {@code channel}. */
+  public static Readable createScannerSource(ReadableByteChannel channel) {
+    return newReader(channel, Charset.defaultCharset());
+  }
+
+  public static Readable createScannerSource(ReadableByteChannel channel, String charsetName) {
+    return newReader(channel, charsetName);
+  }
+
+  public static Readable createScannerSource(ReadableByteChannel channel, Charset charset) {
+    return newReader(channel, charset);
   }
 
   @Replaces(Channels.class)

@@ -3,6 +3,7 @@ package io.crashpoint.sandbox.management;
 import io.crashpoint.sandbox.runtime.NodeProcess;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.TargetLoader;
+import javax.naming.NamingException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JvmRegistration<T> {
   private final Class<T> type;
-  private final Runnable installer;
+  private final Installer installer;
   private boolean installed;
 
-  /** {@code installer} gives the JDK the dispatcher, and throws if it is repeated. */
-  public JvmRegistration(Class<T> type, Runnable installer) {
+  /** Gives the JDK the dispatcher, and throws an unchecked exception if it is repeated. */
+  public interface Installer {
+    void installDispatcher() throws NamingException;
+  }
+
+  public JvmRegistration(Class<T> type, Installer installer) {
     this.type = type;
     this.installer = installer;
   }
@@ -31,7 +36,11 @@ public final class JvmRegistration<T> {
       loader.getRegistrations().putIfAbsent(type, value);
     }
     if (!installed || isRepeated) {
-      installer.run();
+      try {
+        installer.installDispatcher();
+      } catch (NamingException exception) {
+        throw new IllegalStateException(exception);
+      }
       installed = true;
     }
   }

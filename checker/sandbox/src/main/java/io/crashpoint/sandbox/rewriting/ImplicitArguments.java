@@ -1,9 +1,11 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.files.StreamCalls;
 import io.crashpoint.sandbox.management.JdbcDrivers;
 import io.crashpoint.sandbox.random.SimulatedRandom;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.sandbox.time.DateCalls;
+import java.nio.channels.ReadableByteChannel;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
@@ -11,12 +13,16 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
- * Supplies a clock, time, seed or drivers to the calls that would otherwise use those of the JVM.
+ * Supplies a clock, time, seed, reader or drivers to the calls that would otherwise use those of
+ * the JVM.
  */
 final class ImplicitArguments {
   private static final String CLOCK = "Ljava/time/Clock;";
 
   private static final String ZIP_ENTRY = "Ljava/util/zip/ZipEntry;";
+
+  private static final String CHANNEL = Type.getDescriptor(ReadableByteChannel.class);
+  private static final String READABLE = Type.getDescriptor(Readable.class);
 
   private ImplicitArguments() {}
 
@@ -45,6 +51,14 @@ final class ImplicitArguments {
       return next -> {
         CallRewriter.emitRuntimeCall(next, JdbcDrivers.class, "loadDrivers", "()V");
         call.accept(next);
+      };
+    }
+    if (call.owner.equals("java/util/Scanner") && parameters.startsWith("(" + CHANNEL)) {
+      // The scanner would create its own reader, whose close does not wait for the channel's owner.
+      return next -> {
+        CallRewriter.emitRuntimeCall(
+            next, StreamCalls.class, "createScannerSource", parameters + READABLE);
+        next.visitMethodInsn(call.getOpcode(), call.owner, call.name, "(" + READABLE + ")V", false);
       };
     }
     return switch (call.name.equals("<init>") ? call.owner + parameters : "") {

@@ -12,6 +12,8 @@ import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
 import io.crashpoint.sandbox.files.SimulatedStreamWriter;
 import io.crashpoint.sandbox.files.StreamCalls;
 import io.crashpoint.sandbox.files.UrlCalls;
+import io.crashpoint.sandbox.management.EnvironmentCalls;
+import io.crashpoint.sandbox.management.FactoryCalls;
 import io.crashpoint.sandbox.management.ManagementCalls;
 import io.crashpoint.sandbox.names.NameCalls;
 import io.crashpoint.sandbox.names.SimulatedUrlHandler;
@@ -129,7 +131,7 @@ final class Replacements {
           "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector)\\.open",
           "java/nio/channels/(Pipe|spi/(Selector|AsynchronousChannel)Provider)\\.(open|inheritedChannel)",
           "java/net/(MulticastSocket\\.<init>|http/HttpClient\\.new)|javax/net/.*\\.create\\w*Socket",
-          "java/lang/(ProcessBuilder\\.start|Runtime\\.exec)");
+          "java/lang/(ProcessBuilder\\.(start|environment)|Runtime\\.exec)");
 
   /** Maps {@code owner.name(descriptor)} of a replacement to that replacement. */
   private static final Map<String, Method> METHODS =
@@ -138,6 +140,8 @@ final class Replacements {
           CollectionClasses.class,
           ConsoleStream.class,
           DateCalls.class,
+          EnvironmentCalls.class,
+          FactoryCalls.class,
           FileCalls.class,
           HashCodes.class,
           LocaleCalls.class,

@@ -19,6 +19,9 @@ public interface TargetLoader {
    */
   boolean hasTargetMethod(Class<?> type, String signature);
 
+  /** Returns the environment variables that the target declares, sorted by name. */
+  Map<String, String> getEnvironmentVariables();
+
   /** Returns, by type, what the target has registered for its whole JVM. All runs share the map. */
   Map<Class<?>, Object> getRegistrations();
 
