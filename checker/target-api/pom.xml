@@ -34,8 +34,8 @@
             <artifactId>maven-javadoc-plugin</artifactId>
             <version>3.12.0</version>
             <configuration>
-              <sourcepath>${project.build.sourceDirectory}${path.separator}${maven.multiModuleProjectDirectory}/trace/src/main/java</sourcepath>
-              <excludePackageNames>io.crashpoint.trace.*</excludePackageNames>
+              <sourcepath>${project.build.sourceDirectory}${path.separator}${maven.multiModuleProjectDirectory}/checker/trace/src/main/java</sourcepath>
+              <excludePackageNames>io.crashpoint.trace.*:io.crashpoint.target.internal</excludePackageNames>
               <outputDirectory>${crashpoint.home}/javadoc</outputDirectory>
               <doclint>all,-missing</doclint>
               <failOnWarnings>true</failOnWarnings>

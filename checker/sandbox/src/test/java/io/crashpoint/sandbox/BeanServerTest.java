@@ -6,7 +6,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import io.crashpoint.sandbox.management.BeanServers;
 import io.crashpoint.sandbox.management.ManagementCalls;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 import java.lang.management.MemoryManagerMXBean;
@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BeanServerTest {
   private final Sandbox sandbox = Sandbox.getCurrent();
   private final MBeanServer server = ManagementCalls.getPlatformMBeanServer();
-  private final NodeEnvironment incarnation = FixtureBundle.createEnvironment(Path.of("data"), 1);
+  private final SandboxedProcess incarnation = FixtureBundle.createEnvironment(Path.of("data"), 1);
 
   @BeforeEach
   void enterTask() {

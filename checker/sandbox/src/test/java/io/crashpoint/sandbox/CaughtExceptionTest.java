@@ -3,9 +3,8 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.ThreadMode;
-import io.crashpoint.target.NodeEnvironment;
-import io.crashpoint.target.NodeObserver;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,13 +32,13 @@ class CaughtExceptionTest {
     Object environment =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {NodeEnvironment.class, NodeObserver.class},
+            new Class<?>[] {SandboxedProcess.class},
             (proxy, method, arguments) ->
                 method.getName().equals("reportFailure") ? failures.add(arguments[0]) : proxy);
     try (LoadedTarget target = LoadedTarget.load(FixtureBundle.createBundle(home))) {
       Sandbox sandbox = Sandbox.getCurrent();
       sandbox.resetRun(1);
-      sandbox.enterTask((NodeEnvironment) environment);
+      sandbox.enterTask((SandboxedProcess) environment);
       try {
         FixtureBundle.callMethod(target, "CatchingLibrary." + methodName);
       } finally {

@@ -2,9 +2,8 @@ package io.crashpoint.sandbox;
 
 import io.crashpoint.sandbox.fixture.FixtureTarget;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.ThreadMode;
-import io.crashpoint.target.NodeEnvironment;
-import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.Target;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -75,7 +74,7 @@ final class FixtureBundle {
   }
 
   /** Returns an environment whose clock reads 1,234 ms. */
-  static NodeEnvironment createEnvironment(Path dataDirectory, long seed) {
+  static SandboxedProcess createEnvironment(Path dataDirectory, long seed) {
     Map<String, Object> results =
         Map.of(
             "getNodeId",
@@ -88,9 +87,11 @@ final class FixtureBundle {
             1234L,
             "getWallClockOffsetMillis",
             0L,
-            "getObserver",
-            createProxy(NodeObserver.class, Map.of()));
-    return createProxy(NodeEnvironment.class, results);
+            "getInstantSyncCount",
+            0L,
+            "grantLoopBudget",
+            false);
+    return createProxy(SandboxedProcess.class, results);
   }
 
   private static <T> T createProxy(Class<T> type, Map<String, Object> results) {

@@ -8,13 +8,13 @@ import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadHost;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
-import io.crashpoint.target.NodeEnvironment;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ final class FixtureNode implements ThreadHost {
 
   private final Sandbox sandbox = Sandbox.getCurrent();
   private final TreeMap<Long, List<Runnable>> actionsByTime = new TreeMap<>();
-  private final NodeEnvironment environment;
+  private final SandboxedProcess environment;
   private final ThreadScheduler scheduler = new ThreadScheduler(this, ThreadMode.SIMULATED);
   private final CompletableFuture<Object> result = new CompletableFuture<>();
   private final StringBuilder log = new StringBuilder();
@@ -43,12 +43,12 @@ final class FixtureNode implements ThreadHost {
     SimulatedDisk disk = new SimulatedDisk(DiskImage.EMPTY, this::delayCall);
     disk.setThreadYield(PathCalls::yieldCaller);
     disk.setInterruptStatus(PathCalls::isCallerInterrupted);
-    NodeEnvironment constants = FixtureBundle.createEnvironment(disk.getRoot(), seed);
+    SandboxedProcess constants = FixtureBundle.createEnvironment(disk.getRoot(), seed);
     environment =
-        (NodeEnvironment)
+        (SandboxedProcess)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
-                new Class<?>[] {NodeEnvironment.class},
+                new Class<?>[] {SandboxedProcess.class},
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
                       case "getTimeMillis" -> nowMicros / 1000;

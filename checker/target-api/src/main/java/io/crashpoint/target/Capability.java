@@ -2,71 +2,98 @@ package io.crashpoint.target;
 
 /** An optional feature of a library. A campaign uses only the features that its target declares. */
 public enum Capability {
+  // Operations that steps may request
+
   /** {@link TargetNode#requestRead} works. */
   LINEARIZABLE_READS,
+
   /** {@link TargetNode#transferLeadership} works. */
   LEADERSHIP_TRANSFER,
-  /**
-   * A lagging node catches up, and a voter change commits, while the leader keeps writing and
-   * taking snapshots, even if a transfer outlasts many election timeouts.
-   */
-  PROGRESS_UNDER_LOAD,
+
+  /** {@link TargetNode#stopNode} works. */
+  CLEAN_STOP,
+
+  /** {@link TargetNode#addLearner} and {@link TargetNode#removeLearner} work. */
+  LEARNERS,
+
   /** A node that was removed may be added again under the same id. */
   REJOIN_AFTER_REMOVAL,
-  /** A node that returns with an empty disk rejoins without breaking a promise. */
-  LOST_DISK_RECOVERY,
+
+  /** A group may have one or two voters. */
+  SMALL_GROUPS,
+
+  /** A command may be any bytes: none, only zeros, or those of an earlier command. */
+  ARBITRARY_COMMANDS,
+
+  // Faults that the library survives
+
   /** The library stops, or recovers correctly, when a storage call fails. */
   IO_ERROR_HANDLING,
-  /**
-   * {@link Target#formatNode} syncs all that it writes. Whatever it leaves unsynced, such as the
-   * name of a new directory, can then be lost in a later power loss.
-   */
-  DURABLE_FORMAT,
+
+  /** The library stops, or repeats the call, when the state machine throws without any effect. */
+  STATE_MACHINE_ERROR_HANDLING,
+
+  /** A node that returns with an empty disk rejoins without breaking a promise. */
+  LOST_DISK_RECOVERY,
+
   /**
    * A node that returns with an older copy of its disk rejoins without breaking a promise. The copy
    * may be from any moment, and neither the node nor its peers are told.
    */
   DISK_ROLLBACK_RECOVERY,
-  /** The library stops, or repeats the call, when the state machine throws without any effect. */
-  STATE_MACHINE_ERROR_HANDLING,
-  /** {@link TargetNode#stopNode} works. */
-  CLEAN_STOP,
+
+  /**
+   * {@link Target#formatNode} syncs all that it writes. Whatever it leaves unsynced, such as the
+   * name of a new directory, can then be lost in a later power loss.
+   */
+  DURABLE_FORMAT,
+
+  /** The library ignores files of other programs in its directories. */
+  FOREIGN_FILES,
+
+  /** The library continues a file read that returns fewer bytes than it could. */
+  SHORT_READS,
+
   /** The library stays safe and live when the wall clock jumps forward or backward. */
   WALL_CLOCK_JUMPS,
+
   /**
    * The monotonic clock may have any value, as {@link System#nanoTime} may: also a negative one.
    */
   ANY_CLOCK_ORIGIN,
 
-  /** The library ignores files of other programs in its directories. */
-  FOREIGN_FILES,
-  /** The library continues a file read that returns fewer bytes than it could. */
-  SHORT_READS,
-  /** A group may have one or two voters. */
-  SMALL_GROUPS,
-  /** {@link TargetNode#addLearner} and {@link TargetNode#removeLearner} work. */
-  LEARNERS,
-  /** A command may be any bytes: none, only zeros, or those of an earlier command. */
-  ARBITRARY_COMMANDS,
+  /** Any earlier message may arrive again, also after a restart of its sender or its receiver. */
+  STALE_MESSAGES,
+
+  // Promises that a check enforces
+
+  /**
+   * A lagging node catches up, and a voter change commits, while the leader keeps writing and
+   * taking snapshots, even if a transfer outlasts many election timeouts.
+   */
+  PROGRESS_UNDER_LOAD,
+
   /** A connected majority serves clients, whichever links of the other nodes fail. */
   PROGRESS_WITH_MAJORITY,
+
   /**
    * Without faults, a leader stays in office, the snapshot interval takes effect, and a request for
    * a snapshot, a leadership transfer or a voter change is carried out if it is repeated, with no
    * further write.
    */
   STEADY_STATE,
+
   /**
    * A node that does not stop after a failed call recovers without a restart. Otherwise the error
    * excuses a stall for the rest of that incarnation.
    */
   PROGRESS_AFTER_IO_ERROR,
+
   /** A leader leaves a committed joint configuration without a further request to do so. */
   AUTOMATIC_JOINT_EXIT,
+
   /** Once faults have ended, a member closes every descriptor of a file that it has deleted. */
   CLOSES_DELETED_FILES,
-  /** Any earlier message may arrive again, also after a restart of its sender or its receiver. */
-  STALE_MESSAGES,
 
   /**
    * The snapshot interval bounds the entries after a node's snapshot, however often the node

@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.internal.Fields;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -1,6 +1,7 @@
 package io.crashpoint.target;
 
-import io.crashpoint.target.workload.WorkloadDriver;
+import io.crashpoint.target.internal.AttachedState;
+import io.crashpoint.target.internal.SnapshotContent;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
@@ -24,7 +25,7 @@ public final class KeyValueStateMachine {
 
   private final long snapshotBytes;
   private final Consumer<Event> recorder;
-  private final @Nullable WorkloadDriver workload;
+  private final @Nullable AttachedState workload;
   private Map<String, byte[]> values = new LinkedHashMap<>();
   private StateDigest digest = StateDigest.EMPTY;
 
@@ -35,7 +36,7 @@ public final class KeyValueStateMachine {
 
   /** Creates an empty state machine that also drives {@code workload}, unless that is null. */
   public KeyValueStateMachine(
-      long snapshotBytes, Consumer<Event> recorder, @Nullable WorkloadDriver workload) {
+      long snapshotBytes, Consumer<Event> recorder, @Nullable AttachedState workload) {
     this.workload = workload;
     this.snapshotBytes = snapshotBytes;
     this.recorder = recorder;
@@ -102,7 +103,7 @@ public final class KeyValueStateMachine {
   /** Captures the present state. Later commands do not change what the source returns. */
   public SnapshotSource captureSnapshot() {
     Map<String, byte[]> workloadValues =
-        workload == null ? null : Map.of(WorkloadDriver.KEY, workload.captureSnapshot());
+        workload == null ? null : Map.of(AttachedState.KEY, workload.captureSnapshot());
     synchronized (this) {
       recorder.accept(new Event.SnapshotCaptured(digest));
       return new SnapshotSource(
@@ -138,7 +139,7 @@ public final class KeyValueStateMachine {
   }
 
   void replaceState(SnapshotContent content, long byteCount) {
-    byte[] workloadSnapshot = content.values().get(WorkloadDriver.KEY);
+    byte[] workloadSnapshot = content.values().get(AttachedState.KEY);
     synchronized (this) {
       recorder.accept(new Event.SnapshotRestored(content.digest(), byteCount));
       values = content.values();

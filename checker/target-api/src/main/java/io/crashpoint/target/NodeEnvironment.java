@@ -1,80 +1,19 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.optional.MessageSender;
 import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Message;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Random;
-import org.jspecify.annotations.Nullable;
 
-/** Everything outside the library that one incarnation may use. */
-public interface NodeEnvironment {
-  /** Returns the node's id: 0 for A, 1 for B, and so on. */
-  int getNodeId();
-
-  /** Returns the ids of all nodes that the run may start, spares included, in ascending order. */
-  List<Integer> getNodeIds();
-
+/** Everything outside the library that one replica may use, in one incarnation of its node. */
+public interface NodeEnvironment extends ProcessEnvironment, MessageSender {
   /**
    * Returns the cluster's first membership, as a configuration file would give it at every start. A
    * node outside it is a spare.
    */
   Configuration getInitialConfiguration();
 
-  /** Returns the timeouts, sizes and library settings that were chosen for this run. */
-  NodeSettings getSettings();
-
   /** Returns the node's existing data directory. Every call on its file system is a crash point. */
   Path getDataDirectory();
-
-  /**
-   * Gives the following storage calls {@code role} instead of their file's; null ends that. {@link
-   * DeclaredStore} uses it to tell apart the calls that share its journal.
-   */
-  void setStorageRole(@Nullable String role);
-
-  /** Returns the node's monotonic clock, whose offset and rate differ between nodes. */
-  long getTimeMillis();
-
-  /**
-   * Returns the sum of the jumps that the node's wall clock has made and its monotonic clock has
-   * not.
-   */
-  default long getWallClockOffsetMillis() {
-    return 0;
-  }
-
-  /** Returns the node's random source, which the run's seed determines. */
-  Random getRandom();
-
-  /**
-   * Returns the executor on which messages and client calls arrive. A polling library schedules its
-   * next poll here.
-   */
-  TaskExecutor getProtocolExecutor();
-
-  /**
-   * Creates an executor for storage or apply work, whose tasks interleave with those of all others.
-   */
-  TaskExecutor createBackgroundExecutor(String name);
-
-  /**
-   * Sends the immutable {@code payload}, which may be delayed, lost or duplicated. Request and
-   * response protocols put their correlation id in the payload and time out with {@link
-   * TaskExecutor#schedule}.
-   */
-  void sendMessage(int receiver, Object payload, Message message);
-
-  /** Sends {@code payload} without its protocol meaning, below {@code ClaimLevel.MESSAGES}. */
-  default void sendMessage(int receiver, Object payload) {
-    sendMessage(receiver, payload, new Message(Message.Kind.OTHER, 0, 0, 0, false));
-  }
-
-  /**
-   * Appends {@code text} to the node's log, which a replay shows and a finding keeps. It is no part
-   * of the trace. The target's {@code System.out} and {@code System.err} write here too.
-   */
-  default void writeLog(String text) {}
 
   /** Returns this incarnation's state machine, which starts empty. */
   KeyValueStateMachine getStateMachine();

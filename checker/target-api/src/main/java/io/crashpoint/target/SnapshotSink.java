@@ -1,5 +1,7 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.internal.SnapshotContent;
+import io.crashpoint.target.internal.SnapshotPadding;
 import io.crashpoint.trace.StateDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -10,8 +10,8 @@ import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
-import io.crashpoint.target.NodeEnvironment;
 import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -40,7 +40,7 @@ public final class PathCalls {
 
   /** Outside a task there is no node, so the disk is empty and cannot be changed. */
   private static Path getCurrentDirectory() {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     return environment == null
         ? new SimulatedDisk(DiskImage.EMPTY, PathCalls::refuseMutation).getRoot()
         : environment.getDataDirectory();
@@ -58,7 +58,7 @@ public final class PathCalls {
 
   @Replaces(FileSystems.class)
   public static FileSystem getDefault() {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     return environment == null
         ? FORWARDING_FILE_SYSTEM
         : environment.getDataDirectory().getFileSystem();

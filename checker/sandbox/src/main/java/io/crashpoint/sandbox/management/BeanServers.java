@@ -1,8 +1,8 @@
 package io.crashpoint.sandbox.management;
 
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.TargetLoader;
-import io.crashpoint.target.NodeEnvironment;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.IdentityHashMap;
@@ -80,12 +80,12 @@ public final class BeanServers {
   }
 
   /** Discards the server of the ended {@code incarnation}, whose beans retain its memory. */
-  public static void discardServer(NodeEnvironment incarnation) {
+  public static void discardServer(SandboxedProcess incarnation) {
     getInstance().serversByIncarnation.remove(incarnation);
   }
 
   private static NodeServer getCurrentServer() {
-    NodeEnvironment incarnation = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess incarnation = Sandbox.getCurrent().getEnvironment();
     Object owner = incarnation == null ? Sandbox.findTargetLoader() : incarnation;
     return getInstance().serversByIncarnation.computeIfAbsent(owner, key -> new NodeServer());
   }

@@ -4,8 +4,8 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.SystemProperties;
-import io.crashpoint.target.NodeEnvironment;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
@@ -202,7 +202,7 @@ public final class ManagementCalls {
   }
 
   private static @Nullable Object queryBean(Method method, Map<String, String> propertiesByGetter) {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null && method.getName().equals("getUptime")) {
       // A real JVM never reports 0, and libraries divide by the uptime.
       return 1 + environment.getTimeMillis();

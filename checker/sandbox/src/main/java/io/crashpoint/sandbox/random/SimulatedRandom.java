@@ -2,7 +2,7 @@ package io.crashpoint.sandbox.random;
 
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -74,7 +74,7 @@ public class SimulatedRandom extends Random {
 
   static Random getSource() {
     Sandbox sandbox = Sandbox.getCurrent();
-    NodeEnvironment environment = sandbox.getEnvironment();
+    SandboxedProcess environment = sandbox.getEnvironment();
     return environment == null ? sandbox.getRunState().getRandom() : environment.getRandom();
   }
 

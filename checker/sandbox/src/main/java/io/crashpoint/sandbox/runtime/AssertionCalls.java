@@ -1,7 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.target.NodeEnvironment;
-
 /** Lets the run decide whether {@code assert} statements execute, and reports those that fail. */
 public final class AssertionCalls {
   private AssertionCalls() {}
@@ -14,9 +12,9 @@ public final class AssertionCalls {
 
   /** Stops the node before {@code error} is thrown, since a handler or a future could hide it. */
   public static void reportFailure(AssertionError error) {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
-      environment.getObserver().reportFailure(error);
+      environment.reportFailure(error);
     }
   }
 }

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.target.NodeEnvironment;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,7 +28,7 @@ public final class ConsoleStream extends PrintStream {
 
     @Override
     public void write(byte[] bytes, int offset, int length) {
-      NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+      SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
       if (environment != null) {
         environment.writeLog(new String(bytes, offset, length, StandardCharsets.UTF_8));
       }

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.target.NodeEnvironment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,13 +12,13 @@ import java.util.Set;
 
 /** The paths that each incarnation of a run has registered with {@code File.deleteOnExit}. */
 public final class ExitDeletions {
-  private final IdentityHashMap<NodeEnvironment, Set<Path>> pathsByIncarnation =
+  private final IdentityHashMap<SandboxedProcess, Set<Path>> pathsByIncarnation =
       new IdentityHashMap<>();
 
   private ExitDeletions() {}
 
   public static void addPath(Path path) {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
       getInstance()
           .pathsByIncarnation

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.target.NodeEnvironment;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.Proxy;
@@ -104,9 +103,9 @@ public final class ProcessCalls {
 
   private static void stopNode(int status) {
     Error error = new Error("the library called exit(" + status + ")");
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
-      environment.getObserver().reportFailure(error);
+      environment.reportFailure(error);
     }
     throw error;
   }

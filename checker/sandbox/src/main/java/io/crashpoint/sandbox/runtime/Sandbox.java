@@ -1,7 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
 import io.crashpoint.disk.device.SimulatedDisk;
-import io.crashpoint.target.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +30,7 @@ public final class Sandbox {
 
   final CoverageRecorder coverageRecorder = new CoverageRecorder();
   private final List<Integer> heldLockStripes = new ArrayList<>();
-  private @Nullable NodeEnvironment environment;
+  private @Nullable SandboxedProcess environment;
   private @Nullable NodeProcess process;
   private RunState runState = new RunState(0);
   private long delegatedCpuNanos;
@@ -42,7 +41,7 @@ public final class Sandbox {
   private @Nullable String escape;
 
   private record SavedState(
-      @Nullable NodeEnvironment environment,
+      @Nullable SandboxedProcess environment,
       @Nullable NodeProcess process,
       RunState runState,
       long remainingBudget,
@@ -93,12 +92,12 @@ public final class Sandbox {
   }
 
   /** Begins a task of the node that {@code environment} belongs to, with a new loop budget. */
-  public void enterTask(NodeEnvironment environment) {
+  public void enterTask(SandboxedProcess environment) {
     enterTask(environment, null);
   }
 
   /** {@code process} holds the node's threads, if its target has any. */
-  public void enterTask(NodeEnvironment environment, @Nullable NodeProcess process) {
+  public void enterTask(SandboxedProcess environment, @Nullable NodeProcess process) {
     this.process = process;
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
@@ -208,10 +207,7 @@ public final class Sandbox {
     } else {
       remainingBudget -= (long) iterations * iterationCost;
     }
-    if (remainingBudget < 0
-        && !budgetExceeded
-        && environment instanceof LoopBudgetOwner owner
-        && owner.grantLoopBudget()) {
+    if (remainingBudget < 0 && !budgetExceeded && environment.grantLoopBudget()) {
       remainingBudget = BASE_BUDGET;
     }
     if (budgetExceeded || remainingBudget < 0) {
@@ -221,7 +217,7 @@ public final class Sandbox {
   }
 
   /** Returns the running task's node; null between tasks and in a static initializer. */
-  public @Nullable NodeEnvironment getEnvironment() {
+  public @Nullable SandboxedProcess getEnvironment() {
     return environment;
   }
 

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.runtime;
 
-import io.crashpoint.target.NodeEnvironment;
 import java.io.InvalidClassException;
 import java.io.InvalidObjectException;
 import java.io.NotSerializableException;
@@ -77,10 +76,10 @@ public final class UnsupportedCalls {
   public static void checkCaught(Throwable exception) {
     if (isOutOfMemory(exception)) {
       Sandbox sandbox = Sandbox.getCurrent();
-      NodeEnvironment environment = sandbox.getEnvironment();
+      SandboxedProcess environment = sandbox.getEnvironment();
       // MonitorCalls.shouldSkipHandler reports it for a node with threads.
       if (environment != null && sandbox.getProcess() == null) {
-        environment.getObserver().reportFailure(exception);
+        environment.reportFailure(exception);
       }
     }
     if (isUnsupported(exception, Sandbox::findTargetLoader)) {

@@ -2,8 +2,8 @@ package io.crashpoint.sandbox.time;
 
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.StaticInitializers;
-import io.crashpoint.target.NodeEnvironment;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,13 +20,13 @@ public final class ClockCalls {
   private ClockCalls() {}
 
   /** Returns the wall-clock time of the node of {@code environment}. */
-  public static long getWallMillis(NodeEnvironment environment) {
+  public static long getWallMillis(SandboxedProcess environment) {
     return EPOCH_MILLIS + environment.getTimeMillis() + environment.getWallClockOffsetMillis();
   }
 
   @Replaces(System.class)
   public static long currentTimeMillis() {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
       return getWallMillis(environment);
     }
@@ -35,10 +35,10 @@ public final class ClockCalls {
 
   @Replaces(System.class)
   public static long nanoTime() {
-    NodeEnvironment environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
       return TimeUnit.MILLISECONDS.toNanos(environment.getTimeMillis())
-          + (environment instanceof SyncCounter counter ? counter.getInstantSyncCount() : 0);
+          + environment.getInstantSyncCount();
     }
     return StaticInitializers.isRunning() ? 0 : System.nanoTime();
   }

@@ -24,6 +24,7 @@ public final class DiskFaults {
   /** An action that runs within the event at which {@code countdown} is due. */
   private record Trigger(Countdown<Step> countdown, Runnable action) {}
 
+  private final Cluster cluster;
   private final RunContext context;
   private final Recorder recorder;
   private final FaultInjector injector;
@@ -34,7 +35,8 @@ public final class DiskFaults {
   /** For each node that has a copy, whether it was the only voter when the copy was taken. */
   private final Map<Integer, Boolean> onlyVoterAtCopy = new HashMap<>();
 
-  DiskFaults(RunContext context, Recorder recorder, FaultInjector injector) {
+  DiskFaults(Cluster cluster, RunContext context, Recorder recorder, FaultInjector injector) {
+    this.cluster = cluster;
     this.context = context;
     this.recorder = recorder;
     this.injector = injector;
@@ -65,7 +67,7 @@ public final class DiskFaults {
    * good.
    */
   public void loseFile(ClusterNode node, Step.LoseFile step, int stepIndex) {
-    if (recorder.getValidator().getSavedIndex() == 0) {
+    if (!cluster.hasSavedEntries()) {
       injector.recordSkippedStep(step, stepIndex, "no entry was saved yet");
     } else if (!skipIfOnlyVoter(hasGroupOfOneVoter(), step, stepIndex)
         && reserveLoss(step, stepIndex)) {
@@ -141,9 +143,13 @@ public final class DiskFaults {
       return hasGroupOfOneVoter();
     }
     long singleton = NodeSet.createSingleton(node.getId());
-    return Stream.of(
-            recorder.getValidator().getSavedConfiguration(),
-            recorder.getValidator().getNodeView(node.getId()).configuration())
+    return cluster.getGroups().stream()
+        .map(ConsensusGroup::getValidator)
+        .flatMap(
+            validator ->
+                Stream.of(
+                    validator.getSavedConfiguration(),
+                    validator.getNodeView(node.getId()).configuration()))
         .anyMatch(
             configuration ->
                 configuration.voters() == singleton || configuration.outgoingVoters() == singleton);

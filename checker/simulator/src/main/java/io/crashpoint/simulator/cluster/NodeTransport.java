@@ -5,7 +5,7 @@ import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
-import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Target;
@@ -30,20 +30,27 @@ final class NodeTransport {
     encoded = context.scenario().settings().getValue(EnvironmentSettings.ENCODED_MESSAGES);
   }
 
-  void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
+  void sendMessage(
+      GroupMember sender, int receiver, Object payload, Message message, long departureMicros) {
     long messageId = network.createMessageId();
-    node.recordEvent(new Event.MessageSent(messageId, receiver, message));
+    sender.recordEvent(new Event.MessageSent(messageId, receiver, message));
     Object sent =
         upgrading || encoded ? new BuildPayload(node.getRunningTarget(), payload) : payload;
 
     network.sendPacket(
-        new Packet(messageId, node.getId(), receiver, sent, message),
+        new Packet(
+            messageId,
+            sender.getGroup().getTrace().getGroupId(),
+            node.getId(),
+            receiver,
+            sent,
+            message),
         departureMicros,
         recorder.getStatistics().getQuietMessageCount());
   }
 
   /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */
-  void deliverPacket(Packet packet, Incarnation receiver) {
+  void deliverPacket(Packet packet, Replica receiver) {
     if (packet.payload() instanceof BuildPayload tagged
         && !tagged.canReach(node.getRunningTarget())) {
       return;

@@ -7,7 +7,8 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
 /**
- * Derives the {@link Phase} of one incarnation from its events and storage calls.
+ * Derives the {@link Phase} of one replica in one incarnation from its events and its process's
+ * storage calls.
  *
  * <p>The library's install claims delimit an install. It also covers the download before them, from
  * the first snapshot chunk, and the clean-up after them, through the first mutating call once the
@@ -20,7 +21,7 @@ final class PhaseTracker {
   private boolean installing;
   private boolean installEnding;
   private boolean installClaimOpen;
-  private boolean stopping;
+
   private long leaderTerm;
 
   PhaseTracker(ClaimLevel level) {
@@ -53,24 +54,16 @@ final class PhaseTracker {
     }
   }
 
-  /** Returns the phase in which {@code call} is made. */
-  Phase recordCall(StorageCall call) {
-    Phase phase = getPhase();
+  /** Records {@code call}, which is made in the phase that precedes this method. */
+  void recordCall(StorageCall call) {
     if (installEnding && !installClaimOpen && call.kind().isMutation()) {
       installing = false;
       installEnding = false;
     }
-    return phase;
-  }
-
-  void recordStopRequest() {
-    stopping = true;
   }
 
   Phase getPhase() {
-    if (stopping) {
-      return Phase.STOP;
-    }
+
     if (!recovered) {
       return Phase.RECOVERY;
     }

@@ -88,7 +88,7 @@ final class StorageInterceptor {
                 injection != null,
                 incarnation.getDisk(),
                 roles,
-                recorder.getValidator(),
+                cluster.getNode(nodeId).getFirstValidator(),
                 cluster.getNode(nodeId).getDeployment().getSetup(),
                 new NodeTime(
                     address.incarnation(),
@@ -110,7 +110,7 @@ final class StorageInterceptor {
           .getNode(nodeId)
           .getExits()
           .crashProcess(injection.effect(), address, injection.armingStep());
-      cluster.crashNodes(injection.effect().peers(), injection.effect());
+      cluster.crashNodes(cluster.selectFaultNodes(injection.effect().peers()), injection.effect());
       return null;
     }
     errors.recordCall(call);
@@ -183,7 +183,7 @@ final class StorageInterceptor {
     if (failed || call.kind().isMutation()) {
       cluster
           .getNode(nodeId)
-          .recordEvent(
+          .recordProcessEvent(
               new Event.StorageCalled(
                   call.kind().name(),
                   declaredRole == null ? call.path() : call.path() + ":" + declaredRole,

@@ -6,6 +6,7 @@ import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
@@ -22,6 +23,7 @@ import java.util.function.BooleanSupplier;
  * when the disk fills up.
  */
 final class CleanupCheck {
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final TraceValidator validator;
   private final LivenessCheck liveness;
@@ -29,11 +31,12 @@ final class CleanupCheck {
   private final long initialVoters;
 
   CleanupCheck(
-      RunContext context, Cluster cluster, TraceValidator validator, LivenessCheck liveness) {
-    this.cluster = cluster;
+      RunContext context, ConsensusGroup group, TraceValidator validator, LivenessCheck liveness) {
+    this.group = group;
+    cluster = group.getCluster();
     this.validator = validator;
     this.liveness = liveness;
-    faults = new FaultMonitor(context, cluster);
+    faults = new FaultMonitor(context, group);
     initialVoters = context.scenario().settings().getInitialVoters();
   }
 
@@ -46,7 +49,7 @@ final class CleanupCheck {
       requireJointExit(saved);
     }
     for (ClusterNode node :
-        cluster.selectNodes(Nodes.createNamed(LivenessCheck.getMembers(validator)))) {
+        group.selectNodes(Nodes.createNamed(LivenessCheck.getMembers(validator)))) {
       node.withIncarnation(incarnation -> requireClosedFiles(node, incarnation.getDisk()));
     }
   }
@@ -78,7 +81,7 @@ final class CleanupCheck {
     if (isOverdue(
         voter, () -> !validator.getSavedConfiguration().equals(joint), () -> {}, timeoutMicros)) {
       liveness.failNode(
-          Objects.requireNonNullElse(cluster.getLeader(), voter),
+          Objects.requireNonNullElse(group.getLeader(), voter),
           "the joint configuration was not left",
           liveness.describeWaitEnd(timeoutMicros));
     }

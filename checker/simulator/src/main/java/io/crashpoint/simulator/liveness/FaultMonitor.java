@@ -3,6 +3,7 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.run.RunContext;
 
 /**
@@ -11,19 +12,21 @@ import io.crashpoint.simulator.run.RunContext;
  */
 final class FaultMonitor {
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final long startMicros;
   private final int endedCount;
 
-  FaultMonitor(RunContext context, Cluster cluster) {
+  FaultMonitor(RunContext context, ConsensusGroup group) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     startMicros = context.queue().getNowMicros();
     endedCount = countEndedIncarnations();
   }
 
   boolean isFaultFree() {
-    return isFaultFree(cluster.resolveNodes(Nodes.ALL));
+    return isFaultFree(group.resolveNodes(Nodes.ALL));
   }
 
   /**

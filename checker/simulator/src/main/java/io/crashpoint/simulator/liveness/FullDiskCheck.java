@@ -4,9 +4,9 @@ import io.crashpoint.disk.FileSummary;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
-import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.util.HashMap;
@@ -33,16 +33,16 @@ public final class FullDiskCheck {
   private final Map<Integer, FailedRecovery> failures = new HashMap<>();
   private final long[] writtenBytes;
 
-  private FullDiskCheck(RunContext context, Cluster cluster) {
+  private FullDiskCheck(RunContext context, ConsensusGroup group) {
     this.context = context;
-    this.cluster = cluster;
+    cluster = group.getCluster();
     writtenBytes = new long[cluster.getNodes().size()];
   }
 
   /** Observes the run if a step limits a disk. */
-  public static void attachToRun(RunContext context, Cluster cluster, Recorder recorder) {
+  public static void attachToRun(RunContext context, ConsensusGroup group) {
     if (context.scenario().steps().stream().anyMatch(Step.LimitDisk.class::isInstance)) {
-      recorder.addObserver(new FullDiskCheck(context, cluster)::observeEvent);
+      group.getTrace().addObserver(new FullDiskCheck(context, group)::observeEvent);
     }
   }
 

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -19,6 +20,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class IdleVoterChangeCheck {
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final LivenessCheck liveness;
@@ -26,12 +28,13 @@ public final class IdleVoterChangeCheck {
 
   /** Must be created before the change is first requested. */
   public IdleVoterChangeCheck(
-      RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+      RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
-    liveness = new LivenessCheck(context, cluster, clients, recorder);
-    faults = new FaultMonitor(context, cluster);
+    liveness = new LivenessCheck(context, group, clients, recorder);
+    faults = new FaultMonitor(context, group);
   }
 
   /**
@@ -50,7 +53,7 @@ public final class IdleVoterChangeCheck {
     if (!liveness.waitUntil(
         () -> completed.getAsBoolean() || !faults.isFaultFree(), request, timeoutMicros)) {
       liveness.failNode(
-          cluster.getLeader(),
+          group.getLeader(),
           "the requested voter change did not commit in an idle cluster",
           liveness.describeWaitEnd(timeoutMicros));
     }
@@ -59,10 +62,10 @@ public final class IdleVoterChangeCheck {
 
   /** A node that lost its disk may wait for a write before it counts in a quorum. */
   private boolean isFaultFree() {
-    List<ClusterNode> nodes = cluster.selectNodes(Nodes.ALL);
+    List<ClusterNode> nodes = group.selectNodes(Nodes.ALL);
     return faults.isFaultFree()
         && !liveness.isAnyNodeBlocked()
-        && cluster.getLeader() != null
+        && group.getLeader() != null
         && nodes.stream()
             .allMatch(
                 node -> node.isRunning() && !node.wasDiskReplaced() && isConnected(node, nodes));

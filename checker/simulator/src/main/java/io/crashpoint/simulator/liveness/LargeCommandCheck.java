@@ -4,14 +4,15 @@ import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.TargetNode;
-import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.BooleanSupplier;
 
@@ -31,6 +32,7 @@ final class LargeCommandCheck {
       "an idle leader accepted no command of a size that its successor accepted";
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final Recorder recorder;
@@ -41,19 +43,20 @@ final class LargeCommandCheck {
 
   LargeCommandCheck(
       RunContext context,
-      Cluster cluster,
+      ConsensusGroup group,
       Clients clients,
       Recorder recorder,
       LivenessCheck liveness) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.recorder = recorder;
     this.liveness = liveness;
   }
 
   void checkAcceptance(long timeoutMicros) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     if (leader == null || context.queue().isHalted()) {
       return;
     }
@@ -100,17 +103,17 @@ final class LargeCommandCheck {
   }
 
   private boolean isAlwaysRefused(ClusterNode leader, int commandBytes, long timeoutMicros) {
-    long term = leader.getLeaderTerm();
+    long term = group.getLeaderTerm(leader);
     long leaderSet = NodeSet.createSingleton(leader.getId());
     // A quota on the retained log is free again only after a snapshot.
-    leader.submitCall(TargetNode::requestSnapshot);
+    group.submitCall(leader, TargetNode::requestSnapshot);
     pollCount = 0;
     long lastIndex = liveness.bounds.getLastIndex(leaderSet);
     BooleanSupplier ended =
         () ->
             succeeded
-                || cluster.getLeader() != leader
-                || leader.getLeaderTerm() != term
+                || group.getLeader() != leader
+                || group.getLeaderTerm(leader) != term
                 || liveness.bounds.getLastIndex(leaderSet) > lastIndex;
     if (!liveness.waitUntil(ended, () -> retryWrite(leader, commandBytes), timeoutMicros)) {
       return !pending;
@@ -126,23 +129,22 @@ final class LargeCommandCheck {
    * timeoutMicros}.
    */
   private boolean compactLog(ClusterNode leader, long retainedCount, long timeoutMicros) {
-    long requiredIndex = leader.getAppliedCommandIndex() + retainedCount;
+    long requiredIndex = group.getAppliedCommandIndex(leader) + retainedCount;
     long batchWriteCount =
         Math.min(1 + retainedCount / COMPACTION_BATCH_COUNT, MAX_BATCH_WRITE_COUNT);
     Runnable request =
         () -> {
-          if (leader.getAppliedCommandIndex() <= requiredIndex) {
+          if (group.getAppliedCommandIndex(leader) <= requiredIndex) {
             for (int index = 0; index < batchWriteCount; index++) {
               clients.writeOnce(leader, SMALL_COMMAND_BYTES, success -> {});
             }
           } else {
-            leader.submitCall(TargetNode::requestSnapshot);
+            group.submitCall(leader, TargetNode::requestSnapshot);
           }
         };
     boolean compacted =
         liveness.waitUntil(
-            () ->
-                recorder.getValidator().getNodeView(leader.getId()).snapshotIndex() > requiredIndex,
+            () -> group.getValidator().getNodeView(leader.getId()).snapshotIndex() > requiredIndex,
             request,
             timeoutMicros);
     // The leader is idle again only after the replies to these writes.
@@ -151,22 +153,22 @@ final class LargeCommandCheck {
   }
 
   private boolean isAcceptedBySuccessor(ClusterNode leader, int commandBytes) {
-    long term = leader.getLeaderTerm();
+    long term = group.getLeaderTerm(leader);
     long leaderSet = NodeSet.createSingleton(leader.getId());
     long timeoutMicros = context.getElectionTimeouts(HANDOVER_ELECTION_TIMEOUTS);
-    if (cluster.areVotersSaved(leaderSet)) {
+    if (group.areVotersSaved(leaderSet)) {
       // The successor of an only voter is its next incarnation.
       leader.getExits().killProcess();
     } else {
       cluster.getNetwork().isolateNodes(leaderSet);
-      liveness.waitUntil(() -> cluster.getLeader() != leader, () -> {}, timeoutMicros);
+      liveness.waitUntil(() -> group.getLeader() != leader, () -> {}, timeoutMicros);
       cluster.getNetwork().healNodes(leaderSet);
     }
     pollCount = 0;
     Runnable retry =
         () -> {
-          ClusterNode successor = cluster.getLeader();
-          if (successor != null && successor.getLeaderTerm() > term) {
+          ClusterNode successor = group.getLeader();
+          if (successor != null && group.getLeaderTerm(successor) > term) {
             retryWrite(successor, commandBytes);
           }
         };

@@ -6,6 +6,7 @@ import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.PendingRequests;
@@ -42,6 +43,7 @@ public final class LivenessCheck {
   private static final int TRIGGER_SNAPSHOT_COUNT = 8;
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final Recorder recorder;
@@ -58,13 +60,15 @@ public final class LivenessCheck {
   private boolean livelocked;
   private Nodes healthyNodes = Nodes.ALL;
 
-  public LivenessCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+  public LivenessCheck(
+      RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.recorder = recorder;
-    validator = recorder.getValidator();
-    bounds = new LivenessBounds(context, cluster, validator);
+    validator = group.getValidator();
+    bounds = new LivenessBounds(context, group, validator);
     startMicros = context.queue().getNowMicros();
     waitStartMicros = startMicros;
     previousIndex = validator.getSavedIndex();
@@ -90,7 +94,7 @@ public final class LivenessCheck {
             describeWaitEnd(bound));
       } else if (cluster.isAnyNodeCorrupted()
           && cluster.hasCapability(Capability.PROGRESS_WITH_MAJORITY)) {
-        var unused = new MajorityCheck(context, cluster, clients, recorder).checkProgress(0);
+        var unused = new MajorityCheck(context, group, clients, recorder).checkProgress(0);
       }
     } else if (!corrupted) {
       requireRead(bound);
@@ -99,12 +103,12 @@ public final class LivenessCheck {
           .forEach(this::requireQuorumWith);
       cluster.getNodes().forEach(node -> requireCompletion(node, bound));
       cluster.getNodes().forEach(node -> requireRecovery(node, bound));
-      new CleanupCheck(context, cluster, validator, this).checkCleanup();
-      new LargeCommandCheck(context, cluster, clients, recorder, this).checkAcceptance(bound);
+      new CleanupCheck(context, group, validator, this).checkCleanup();
+      new LargeCommandCheck(context, group, clients, recorder, this).checkAcceptance(bound);
     }
     cluster.setSettling(false);
     if (restartRequired || isRecoveryUnchecked(initialCrashCount)) {
-      new LivenessCheck(context, cluster, clients, recorder).checkLiveness();
+      new LivenessCheck(context, group, clients, recorder).checkLiveness();
     }
   }
 
@@ -118,12 +122,12 @@ public final class LivenessCheck {
         && !lastingStall
         && ((crashed && findLaggingMember() != null)
             || cluster.getNodes().stream()
-                .filter(node -> node.wasStarted() && node.getAppliedCommandIndex() < 0)
+                .filter(node -> node.wasStarted() && group.getAppliedCommandIndex(node) < 0)
                 .anyMatch(node -> crashed || (!node.isRunning() && node.hasInjectedError())));
   }
 
   void endFaults() {
-    cluster.getNetwork().healNodes(cluster.resolveNodes(Nodes.ALL));
+    cluster.getNetwork().healNodes(group.resolveNodes(Nodes.ALL));
     endFaults(Nodes.ALL);
   }
 
@@ -133,7 +137,7 @@ public final class LivenessCheck {
     cluster.setSettling(true);
     cluster.disarmSteps();
     clients.dropBacklog();
-    cluster.getNetwork().connectNodes(cluster.resolveNodes(nodes));
+    cluster.getNetwork().connectNodes(group.resolveNodes(nodes));
     cluster.getNetwork().getSlowdowns().endAll();
   }
 
@@ -153,11 +157,11 @@ public final class LivenessCheck {
         new Backlog(
             context,
             recorder.getBudget().getProgress(),
-            bounds.getLastIndex(cluster.resolveNodes(Nodes.ALL)),
+            bounds.getLastIndex(group.resolveNodes(Nodes.ALL)),
             timeoutMicros / 3);
     Runnable poll =
         () -> {
-          cluster.selectNodes(healthyNodes).forEach(ClusterNode::start);
+          group.selectNodes(healthyNodes).forEach(ClusterNode::start);
           backlog.sampleProgress();
           action.run();
         };
@@ -192,7 +196,7 @@ public final class LivenessCheck {
   boolean isAnyNodeBlocked() {
     long nowMicros = context.queue().getNowMicros();
     return cluster.getSlowCallEndMicros() > nowMicros
-        || cluster.selectNodes(healthyNodes).stream()
+        || group.selectNodes(healthyNodes).stream()
             .map(ClusterNode::findIncarnation)
             .anyMatch(
                 incarnation ->
@@ -234,7 +238,7 @@ public final class LivenessCheck {
   boolean waitForDeferredWork(
       ClusterNode node, BooleanSupplier condition, Runnable action, long timeoutMicros) {
     retryCount = 0;
-    initialSnapshotCount = node.getSavedSnapshotCount();
+    initialSnapshotCount = group.getSavedSnapshotCount(node);
     return waitUntil(
         condition,
         () -> {
@@ -250,7 +254,7 @@ public final class LivenessCheck {
    */
   void triggerDeferredRequests(ClusterNode node) {
     int intervalHeartbeats =
-        node.getSavedSnapshotCount() - initialSnapshotCount < TRIGGER_SNAPSHOT_COUNT
+        group.getSavedSnapshotCount(node) - initialSnapshotCount < TRIGGER_SNAPSHOT_COUNT
             ? TRIGGER_INTERVAL_HEARTBEATS
             : MAX_RETRY_INTERVAL_HEARTBEATS;
     if (++retryCount < MAX_RETRY_INTERVAL_HEARTBEATS || retryCount % intervalHeartbeats != 0) {
@@ -278,7 +282,7 @@ public final class LivenessCheck {
             () -> clients.getAnsweredReadCount() > previousCount,
             () -> clients.callLeader(true),
             timeoutMicros)) {
-      reportStall(cluster.getLeader(), "the cluster answered no read", timeoutMicros);
+      reportStall(group.getLeader(), "the cluster answered no read", timeoutMicros);
     }
   }
 
@@ -320,7 +324,7 @@ public final class LivenessCheck {
   /** Returns the largest minority of {@code voters} without {@code node} and the leader. */
   private long selectMinority(long voters, ClusterNode node) {
     long minority =
-        voters & ~NodeSet.createSingleton(node.getId()) & ~cluster.resolveNodes(Nodes.LEADER);
+        voters & ~NodeSet.createSingleton(node.getId()) & ~group.resolveNodes(Nodes.LEADER);
     while (Long.bitCount(minority) > (Long.bitCount(voters) - 1) / 2) {
       minority ^= Long.lowestOneBit(minority);
     }
@@ -332,12 +336,12 @@ public final class LivenessCheck {
    * a slow disk behind for ever.
    */
   void addWrite() {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     if (leader == null || isWriteSaved()) {
       return;
     }
-    if (leader.getLeaderTerm() != retryTerm) {
-      retryTerm = leader.getLeaderTerm();
+    if (group.getLeaderTerm(leader) != retryTerm) {
+      retryTerm = group.getLeaderTerm(leader);
       retryCount = 0;
     }
     retryCount++;
@@ -354,7 +358,7 @@ public final class LivenessCheck {
     long members = getMembers(validator);
     for (ClusterNode node : cluster.getNodes()) {
       if (NodeSet.contains(members, node.getId())
-          && node.getAppliedCommandIndex() <= previousIndex) {
+          && group.getAppliedCommandIndex(node) <= previousIndex) {
         return node;
       }
     }
@@ -366,7 +370,7 @@ public final class LivenessCheck {
     return cluster.getNodes().stream()
         .filter(node -> node.isRunning() && node.wasIoErrorInjected())
         .findFirst()
-        .orElseGet(() -> cluster.getLeader() == null ? findLaggingMember() : cluster.getLeader());
+        .orElseGet(() -> group.getLeader() == null ? findLaggingMember() : group.getLeader());
   }
 
   void reportStall(@Nullable ClusterNode stalledNode, String problem, long timeoutMicros) {
@@ -430,18 +434,18 @@ public final class LivenessCheck {
     restartRequired |= node.hasInjectedError();
     lastingStall |= !node.hasInjectedError();
     List<Incarnation> peers = new ArrayList<>();
-    cluster.selectNodes(Nodes.LEADER).forEach(leader -> leader.withIncarnation(peers::add));
+    group.selectNodes(Nodes.LEADER).forEach(leader -> leader.withIncarnation(peers::add));
     cluster.getNodes().forEach(peer -> peer.withIncarnation(peers::add));
     StallDiagnosis diagnosis =
         new StallDiagnosis(new FailureCause(problem + detail, problem), getWindowStartMicros());
     if (replicationStalled) {
       cluster.getNodes().stream()
-          .filter(peer -> peer.getLeaderTerm() == 0)
+          .filter(peer -> group.getLeaderTerm(peer) == 0)
           .forEach(follower -> follower.withIncarnation(diagnosis::ignoreOutlivedExceptions));
     }
     String protocolMechanism =
         replicationStalled
-            ? ReplicationDiagnosis.describeStall(cluster, validator, node, getWindowStartMicros())
+            ? ReplicationDiagnosis.describeStall(group, validator, node, getWindowStartMicros())
             : "";
     if (node.isRunning() || !node.hasInjectedError()) {
       node.failIncarnation(

@@ -5,7 +5,9 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
@@ -37,6 +39,7 @@ public final class LoadCheck {
   private record Acknowledgement(long timeMicros, long index) {}
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final Recorder recorder;
@@ -54,12 +57,13 @@ public final class LoadCheck {
   private long nextSnapshotMicros;
   private @Nullable String settingConflict;
 
-  public LoadCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+  public LoadCheck(RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.recorder = recorder;
-    validator = recorder.getValidator();
+    validator = group.getValidator();
     queue = context.queue();
     installCounts = new int[cluster.getNodes().size()];
     startIndex = validator.getSavedIndex();
@@ -75,14 +79,14 @@ public final class LoadCheck {
     if (cluster.excuseStallByDamage()) {
       return;
     }
-    LivenessCheck liveness = new LivenessCheck(context, cluster, clients, recorder);
+    LivenessCheck liveness = new LivenessCheck(context, group, clients, recorder);
     liveness.endFaults();
     cluster.startNewNodes(voters);
     long timeoutMicros = liveness.bounds.getBoundMicros();
     VoterChangeRequest request =
         new VoterChangeRequest(voters, timeoutMicros / REFUSAL_TIMEOUTS_PER_BOUND);
-    Recorder.EventObserver observer = (node, event) -> observeEvent(node, event, request);
-    recorder.addObserver(observer);
+    GroupTrace.EventObserver observer = (node, event) -> observeEvent(node, event, request);
+    group.getTrace().addObserver(observer);
     PacedWriter writer = new PacedWriter(context, clients);
     liveness.refillBudget();
     boolean blocked = liveness.isAnyNodeBlocked();
@@ -118,7 +122,7 @@ public final class LoadCheck {
         budgetStartMicros = queue.getNowMicros();
       }
     }
-    recorder.removeObserver(observer);
+    group.getTrace().removeObserver(observer);
     cluster.setSettling(false);
     if (settingConflict != null) {
       recorder.getStatistics().setUndecidedStall(settingConflict);
@@ -126,8 +130,8 @@ public final class LoadCheck {
   }
 
   private void sendRequests(long voters, VoterChangeRequest request, PacedWriter writer) {
-    cluster.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
-    ClusterNode leader = cluster.getLeader();
+    group.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
+    ClusterNode leader = group.getLeader();
     if (leader == null) {
       return;
     }
@@ -135,11 +139,11 @@ public final class LoadCheck {
     if (!areVotersCommitted(voters)) {
       long nextVoters =
           request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
-      leader.submitCall(library -> library.changeVoters(nextVoters));
+      group.submitCall(leader, library -> library.changeVoters(nextVoters));
     }
     if (queue.getNowMicros() >= nextSnapshotMicros) {
       nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
-      leader.submitCall(TargetNode::requestSnapshot);
+      group.submitCall(leader, TargetNode::requestSnapshot);
     }
   }
 
@@ -150,7 +154,7 @@ public final class LoadCheck {
       requiredIndex = acknowledgements.remove().index();
     }
     for (ClusterNode node : cluster.getNodes()) {
-      if (requiredIndex > startIndex && node.getAppliedCommandIndex() >= requiredIndex) {
+      if (requiredIndex > startIndex && group.getAppliedCommandIndex(node) >= requiredIndex) {
         caughtUpNodes |= NodeSet.createSingleton(node.getId());
       }
     }
@@ -191,7 +195,7 @@ public final class LoadCheck {
   }
 
   private boolean areVotersCommitted(long voters) {
-    return voters == 0 || cluster.areVotersSaved(voters);
+    return voters == 0 || group.areVotersSaved(voters);
   }
 
   private @Nullable ClusterNode findReinstallingNode() {
@@ -250,7 +254,7 @@ public final class LoadCheck {
           "the node did not catch up while writes continued",
           detail);
     } else {
-      liveness.failNode(cluster.getLeader(), "the requested voter change did not commit", detail);
+      liveness.failNode(group.getLeader(), "the requested voter change did not commit", detail);
     }
   }
 }

@@ -5,7 +5,8 @@ import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
-import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * damaged data are isolated meanwhile, and count as failed.
  */
 public final class MajorityCheck {
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final TraceValidator validator;
@@ -29,12 +31,14 @@ public final class MajorityCheck {
   private final boolean configurationsKnown;
   private boolean progressRequired = true;
 
-  public MajorityCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
-    this.cluster = cluster;
+  public MajorityCheck(
+      RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
-    validator = recorder.getValidator();
-    liveness = new LivenessCheck(context, cluster, clients, recorder);
-    faults = new FaultMonitor(context, cluster);
+    validator = group.getValidator();
+    liveness = new LivenessCheck(context, group, clients, recorder);
+    faults = new FaultMonitor(context, group);
     // A guided run replaces the later steps, so they must not affect this one.
     configurationsKnown =
         context.getClaimLevel() == ClaimLevel.LOG
@@ -48,7 +52,7 @@ public final class MajorityCheck {
       return "below claim level LOG, the quorums after a voter change are unknown";
     }
     long damagedNodes = cluster.getCorruptedNodes() & ~failedNodes;
-    connectedNodes = cluster.resolveNodes(Nodes.ALL) & ~failedNodes & ~damagedNodes;
+    connectedNodes = group.resolveNodes(Nodes.ALL) & ~failedNodes & ~damagedNodes;
     liveness.endFaults(Nodes.createNamed(connectedNodes));
     cluster.getNetwork().isolateNodes(damagedNodes);
     if (!cluster.toleratesPartialPartitions()) {
@@ -72,7 +76,7 @@ public final class MajorityCheck {
 
   /** A request that waits for a failed node would block the one that replaces that node. */
   private void requireRequestCompletion() {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     if (leader == null
         || !NodeSet.contains(connectedNodes, leader.getId())
         || !leader.hasRequestTimeouts()) {
@@ -82,7 +86,7 @@ public final class MajorityCheck {
         incarnation -> {
           BooleanSupplier completed = incarnation.getPendingRequests().createCompletionCondition();
           requireProgress(
-              () -> leader.getLeaderTerm() == 0 || completed.getAsBoolean(),
+              () -> group.getLeaderTerm(leader) == 0 || completed.getAsBoolean(),
               () -> liveness.triggerDeferredRequests(leader),
               "left a request pending");
         });
@@ -99,7 +103,7 @@ public final class MajorityCheck {
             () -> !progressRequired || condition.getAsBoolean(), action, timeoutMicros)
         && isProgressRequired()) {
       long voters = connectedNodes & validator.getSavedConfiguration().voters();
-      long leader = voters & cluster.resolveNodes(Nodes.LEADER);
+      long leader = voters & group.resolveNodes(Nodes.LEADER);
       ClusterNode node = cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader));
       String detail = liveness.describeWaitEnd(timeoutMicros);
       if (liveness.isWriteSaved()) {
@@ -126,8 +130,8 @@ public final class MajorityCheck {
   private long findEligibleNodes() {
     long nodes = 0;
     for (ClusterNode node : cluster.getNodes()) {
-      Incarnation incarnation = node.findIncarnation();
-      if (incarnation != null && incarnation.isQuorumEligible() && !node.wasDiskReplaced()) {
+      Replica replica = group.findReplica(node);
+      if (replica != null && replica.isQuorumEligible() && !node.wasDiskReplaced()) {
         nodes |= NodeSet.createSingleton(node.getId());
       }
     }

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.scenario.setting.EnvironmentSettings;
-import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 
@@ -10,14 +10,14 @@ final class QuietPeriod {
   private static final int QUIET_ELECTION_TIMEOUTS = 12;
 
   private final RunContext context;
-  private final Cluster cluster;
+  private final ConsensusGroup group;
   private final Recorder recorder;
   private long activityCount = -1;
   private long quietEndMicros = Long.MAX_VALUE;
 
-  QuietPeriod(RunContext context, Cluster cluster, Recorder recorder) {
+  QuietPeriod(RunContext context, ConsensusGroup group, Recorder recorder) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
     this.recorder = recorder;
   }
 
@@ -27,8 +27,8 @@ final class QuietPeriod {
   }
 
   void restartIfActive() {
-    long count = cluster.getHighestLeaderTerm() + recorder.getStatistics().getInstallCount();
-    if (count != activityCount || cluster.getLeader() == null) {
+    long count = group.getHighestLeaderTerm() + recorder.getStatistics().getInstallCount();
+    if (count != activityCount || group.getLeader() == null) {
       activityCount = count;
       quietEndMicros =
           context.queue().getNowMicros() + context.getElectionTimeouts(QUIET_ELECTION_TIMEOUTS);

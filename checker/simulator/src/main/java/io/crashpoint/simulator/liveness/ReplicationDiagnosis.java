@@ -3,8 +3,8 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
-import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.network.TrafficLog;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
@@ -16,24 +16,25 @@ final class ReplicationDiagnosis {
 
   /** Judges by what followed {@code startMicros}; returns "" if the adapter decodes no message. */
   static String describeStall(
-      Cluster cluster, TraceValidator validator, ClusterNode node, long startMicros) {
+      ConsensusGroup group, TraceValidator validator, ClusterNode node, long startMicros) {
     if (node.isRecovering() || !validator.getClaimLevel().includes(ClaimLevel.MESSAGES)) {
       return "";
     }
-    TrafficLog traffic = cluster.getNetwork().getTraffic();
-    ClusterNode leader = cluster.getLeader();
-    if (cluster.getElectionMicros() > startMicros) {
+    TrafficLog traffic = group.getCluster().getNetwork().getTraffic();
+    ClusterNode leader = group.getLeader();
+    if (group.getElectionMicros() > startMicros) {
       return "leaders keep changing";
     }
-    if (leader == null || !cluster.getNetwork().isConnected(leader.getId(), node.getId())) {
+    if (leader == null
+        || !group.getCluster().getNetwork().isConnected(leader.getId(), node.getId())) {
       return traffic.describeElections(
-          findNewestLogs(cluster, validator, node), cluster.resolveNodes(Nodes.ALL), startMicros);
+          findNewestLogs(group, validator, node), group.resolveNodes(Nodes.ALL), startMicros);
     }
     NodeView view = validator.getNodeView(node.getId());
     long savedIndex = validator.getLastSavedCommandIndex();
     if (validator.getClaimLevel() == ClaimLevel.LOG
         && view.commitIndex() >= savedIndex
-        && node.getAppliedCommandIndex() < savedIndex) {
+        && group.getAppliedCommandIndex(node) < savedIndex) {
       return "committed entries are not applied";
     }
     long followers =
@@ -44,17 +45,18 @@ final class ReplicationDiagnosis {
   }
 
   /** Returns the {@link NodeSet} with the newest log among the nodes that {@code node} reaches. */
-  private static long findNewestLogs(Cluster cluster, TraceValidator validator, ClusterNode node) {
+  private static long findNewestLogs(
+      ConsensusGroup group, TraceValidator validator, ClusterNode node) {
     Comparator<NodeView> logOrder =
         Comparator.comparingLong(NodeView::lastTerm).thenComparingLong(NodeView::lastIndex);
     NodeView newest = validator.getNodeView(node.getId());
     long nodes = 0;
-    for (ClusterNode peer : cluster.getNodes()) {
+    for (ClusterNode peer : group.getCluster().getNodes()) {
       NodeView view = validator.getNodeView(peer.getId());
       int order = logOrder.compare(view, newest);
       if (order >= 0
           && peer.isRunning()
-          && cluster.getNetwork().isConnected(node.getId(), peer.getId())) {
+          && group.getCluster().getNetwork().isConnected(node.getId(), peer.getId())) {
         nodes = (order == 0 ? nodes : 0) | NodeSet.createSingleton(peer.getId());
         newest = view;
       }

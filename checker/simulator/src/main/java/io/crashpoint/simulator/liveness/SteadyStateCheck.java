@@ -4,6 +4,7 @@ import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -32,6 +33,7 @@ public final class SteadyStateCheck {
   private static final int MAX_DISRUPTION_COUNT = 5;
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final QuietPeriod quietPeriod;
@@ -41,13 +43,15 @@ public final class SteadyStateCheck {
   private long nextRequestMicros;
   private boolean faultFree = true;
 
-  public SteadyStateCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+  public SteadyStateCheck(
+      RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
-    quietPeriod = new QuietPeriod(context, cluster, recorder);
-    validator = recorder.getValidator();
-    liveness = new LivenessCheck(context, cluster, clients, recorder);
+    quietPeriod = new QuietPeriod(context, group, recorder);
+    validator = group.getValidator();
+    liveness = new LivenessCheck(context, group, clients, recorder);
   }
 
   public void checkSteadyState() {
@@ -58,7 +62,7 @@ public final class SteadyStateCheck {
     cluster.setSettling(true);
 
     // Overlapping removals leave some libraries without any voter; the first node is then named.
-    long voters = cluster.getSavedVoters();
+    long voters = group.getSavedVoters();
     requireCondition(
         cluster.getNode(voters == 0 ? 0 : Long.numberOfTrailingZeros(voters)),
         quietPeriod::isComplete,
@@ -69,7 +73,7 @@ public final class SteadyStateCheck {
     for (ClusterNode node : cluster.getNodes()) {
       requireSnapshot(
           node,
-          () -> node.submitCall(TargetNode::requestSnapshot),
+          () -> group.submitCall(node, TargetNode::requestSnapshot),
           "the node took no requested snapshot");
     }
     requireVoterRemoval();
@@ -78,7 +82,7 @@ public final class SteadyStateCheck {
       requireTransfer(
           context
               .createRandom("successor", 0)
-              .drawElement(cluster.selectNodes(Nodes.createNamed(followers))));
+              .drawElement(group.selectNodes(Nodes.createNamed(followers))));
     }
     cluster.setSettling(false);
   }
@@ -88,13 +92,13 @@ public final class SteadyStateCheck {
    */
   private void requireUndisturbedLeader() {
     liveness.waitForUnblockedNodes();
-    FaultMonitor faults = new FaultMonitor(context, cluster);
+    FaultMonitor faults = new FaultMonitor(context, group);
     for (int count = 1;
-        faultFree && quietPeriod.areHeartbeatsTimely() && cluster.waitForLeader();
+        faultFree && quietPeriod.areHeartbeatsTimely() && group.waitForLeader();
         count++) {
-      long leader = cluster.resolveNodes(Nodes.LEADER);
-      long followers = cluster.getSavedVoters() & ~leader;
-      if (Long.bitCount(cluster.getSavedVoters()) < 3) {
+      long leader = group.resolveNodes(Nodes.LEADER);
+      long followers = group.getSavedVoters() & ~leader;
+      if (Long.bitCount(group.getSavedVoters()) < 3) {
         return;
       }
       ClusterNode follower = cluster.getNode(Long.numberOfTrailingZeros(followers));
@@ -114,13 +118,13 @@ public final class SteadyStateCheck {
   }
 
   private boolean causesElection(long leader, long follower) {
-    long term = cluster.getHighestLeaderTerm();
+    long term = group.getHighestLeaderTerm();
     cluster.getNetwork().blockLinks(leader, follower);
     cluster.getNetwork().blockLinks(follower, leader);
     context.queue().advanceTime(context.getElectionTimeouts(4));
     cluster.getNetwork().connectNodes(leader | follower);
     context.queue().advanceTime(context.getElectionTimeouts(4));
-    return cluster.getHighestLeaderTerm() != term;
+    return group.getHighestLeaderTerm() != term;
   }
 
   private void requireAutomaticSnapshot(ClusterNode node) {
@@ -130,8 +134,8 @@ public final class SteadyStateCheck {
       requireSnapshot(
           node,
           () -> {
-            long lastIndex = liveness.bounds.getLastIndex(cluster.resolveNodes(Nodes.LEADER));
-            if (lastIndex - node.getAppliedCommandIndex() < MAX_BACKLOG_ENTRIES) {
+            long lastIndex = liveness.bounds.getLastIndex(group.resolveNodes(Nodes.LEADER));
+            if (lastIndex - group.getAppliedCommandIndex(node) < MAX_BACKLOG_ENTRIES) {
               LongStream.rangeClosed(0, interval / 4).forEach(index -> clients.callLeader(false));
             }
           },
@@ -140,7 +144,7 @@ public final class SteadyStateCheck {
   }
 
   private void requireSnapshot(ClusterNode node, Runnable request, String problem) {
-    long appliedIndex = node.getAppliedCommandIndex();
+    long appliedIndex = group.getAppliedCommandIndex(node);
     requireCondition(
         node,
         () ->
@@ -152,7 +156,7 @@ public final class SteadyStateCheck {
 
   /** Unlike an addition, a removal has no catch-up that a library may abandon. */
   private void requireVoterRemoval() {
-    long previousVoters = cluster.getSavedVoters();
+    long previousVoters = group.getSavedVoters();
     int minimumCount = cluster.hasCapability(Capability.SMALL_GROUPS) ? 2 : 3;
     if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)
         || !cluster.hasCapability(
@@ -163,10 +167,10 @@ public final class SteadyStateCheck {
     long voters = previousVoters & ~Long.highestOneBit(getFollowers());
     requireCondition(
         Objects.requireNonNullElse(
-            cluster.getLeader(), cluster.getNode(Long.numberOfTrailingZeros(voters))),
+            group.getLeader(), cluster.getNode(Long.numberOfTrailingZeros(voters))),
         () ->
-            cluster.getSavedVoters() != previousVoters
-                && cluster.areVotersSaved(cluster.getSavedVoters()),
+            group.getSavedVoters() != previousVoters
+                && group.areVotersSaved(group.getSavedVoters()),
         () -> callLeader(library -> library.changeVoters(voters)),
         "the requested voter change did not commit");
   }
@@ -175,24 +179,24 @@ public final class SteadyStateCheck {
     requireCondition(
         successor,
         () ->
-            successor.getLeaderTerm() != 0
-                || !NodeSet.contains(cluster.getSavedVoters(), successor.getId()),
+            group.getLeaderTerm(successor) != 0
+                || !NodeSet.contains(group.getSavedVoters(), successor.getId()),
         () -> callLeader(library -> library.transferLeadership(successor.getId())),
         "the requested leadership transfer to the node did not happen");
   }
 
   private void callLeader(Consumer<TargetNode> call) {
-    cluster.selectNodes(Nodes.LEADER).forEach(leader -> leader.submitCall(call));
+    group.selectNodes(Nodes.LEADER).forEach(leader -> group.submitCall(leader, call));
   }
 
   private long getFollowers() {
-    return cluster.getSavedVoters() & ~cluster.resolveNodes(Nodes.LEADER);
+    return group.getSavedVoters() & ~group.resolveNodes(Nodes.LEADER);
   }
 
   /** Runs {@code request} in each election timeout. After a fault, nothing more is required. */
   private void requireCondition(
       ClusterNode node, BooleanSupplier condition, Runnable request, String problem) {
-    FaultMonitor faults = new FaultMonitor(context, cluster);
+    FaultMonitor faults = new FaultMonitor(context, group);
     long timeoutMicros = liveness.bounds.getBoundMicros();
     nextRequestMicros = 0;
     Runnable action =

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -17,22 +18,25 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SuccessorCheck {
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final Recorder recorder;
 
-  public SuccessorCheck(RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+  public SuccessorCheck(
+      RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.recorder = recorder;
   }
 
   /** Returns why none of the {@link NodeSet} {@code candidates} could be checked, or null. */
   public @Nullable String checkSuccessor(long candidates) {
-    new LivenessCheck(context, cluster, clients, recorder).checkLiveness();
-    long voters = cluster.getSavedVoters();
-    long leader = cluster.resolveNodes(Nodes.LEADER);
+    new LivenessCheck(context, group, clients, recorder).checkLiveness();
+    long voters = group.getSavedVoters();
+    long leader = group.resolveNodes(Nodes.LEADER);
     if (Long.bitCount(voters) < 3) {
       return "a group of fewer than 3 voters has no minority";
     }
@@ -53,7 +57,7 @@ public final class SuccessorCheck {
     network.isolateNodes(minority);
     network.healNodes(laggingVoters);
     cluster.setSettling(false);
-    String cause = new MajorityCheck(context, cluster, clients, recorder).checkProgress(minority);
+    String cause = new MajorityCheck(context, group, clients, recorder).checkProgress(minority);
     network.healNodes(minority);
     return cause;
   }
@@ -70,7 +74,7 @@ public final class SuccessorCheck {
   }
 
   private void appendEntry(int node) {
-    TraceValidator validator = recorder.getValidator();
+    TraceValidator validator = group.getValidator();
     long previousIndex = validator.getNodeView(node).lastIndex();
     clients.callLeader(false);
     context

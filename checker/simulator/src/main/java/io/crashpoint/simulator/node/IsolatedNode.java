@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * Runs a library alone on one disk, with no peers and no faults: to format the disk, or to probe a
  * recovery.
  */
-public final class IsolatedNode implements IncarnationHost {
+public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   /** A capture takes memory for each file, and a recovery may make a call for each file. */
   private static final int MAX_POINT_COUNT = 64;
 
@@ -102,18 +102,19 @@ public final class IsolatedNode implements IncarnationHost {
     incarnation = new Incarnation(context, this, node, incarnationNumber, image);
   }
 
-  /** Returns the formatted disk of a node that has never run. */
-  public static DiskImage formatDisk(RunContext context, int node) {
+  /** Returns the formatted disk of a node that has never run, with a replica in each directory. */
+  public static DiskImage formatDisk(RunContext context, int node, List<String> directoryNames) {
     Target target = context.target().getTarget();
     // Threads block while they format, and the cluster must not run meanwhile.
     boolean blocks = context.target().getThreadMode() == ThreadMode.SIMULATED;
     RunContext ownContext = blocks ? context.withNewQueue() : context;
     IsolatedNode formatter =
         new IsolatedNode(ownContext, node, 0, DiskImage.EMPTY, new FileRoles(target));
-    formatter.incarnation.runAdapterCall(
+    formatter.incarnation.submitTask(
         () -> {
-          target.formatNode(
-              formatter.incarnation, RunContext.getInitialConfiguration(context.scenario()));
+          for (String directoryName : directoryNames) {
+            formatter.incarnation.addReplica(formatter, directoryName).formatDirectory();
+          }
           formatter.formatted = true;
         });
     if (!ownContext
@@ -160,7 +161,7 @@ public final class IsolatedNode implements IncarnationHost {
     probe.wallClockOffsetMillis = startTime.wallClockOffsetMillis();
     probe.capturePoints = capturePoints;
     WorkBudget budget = new WorkBudget(context);
-    probe.incarnation.startNode();
+    probe.incarnation.addReplica(probe, Replica.ROOT_DIRECTORY).startLibrary();
     BooleanSupplier finished = () -> probe.state != null || probe.failure != null;
     do {
       context.queue().runUntil(finished, deadlineMicros - context.queue().getNowMicros());

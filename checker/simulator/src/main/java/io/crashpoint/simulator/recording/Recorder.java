@@ -14,18 +14,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes each event of a run to the statistics, the digest, the validator and the listener, and
- * halts the run at its first violation.
+ * Passes each event of a run to the statistics, the digest and the {@link GroupTrace traces} that
+ * it belongs to, and halts the run at its first violation. The listener receives the trace of group
+ * 0.
  */
 public final class Recorder {
-  /** A part of the simulator that reacts to events. */
-  public interface EventObserver {
-    void observeEvent(int node, Event event);
-  }
-
-  private final List<EventObserver> observers = new ArrayList<>();
+  private final RunContext context;
+  private final List<GroupTrace> traces = new ArrayList<>();
   private final EventQueue queue;
-  private final TraceValidator validator;
+
   private final RunListener listener;
   private final FaultPolicy faultPolicy;
   private final RunStatistics statistics;
@@ -38,52 +35,95 @@ public final class Recorder {
   private boolean stopped;
 
   public Recorder(
-      RunContext context,
-      TraceValidator validator,
-      RunListener listener,
-      FaultPolicy faultPolicy,
-      boolean keepGoing) {
+      RunContext context, RunListener listener, FaultPolicy faultPolicy, boolean keepGoing) {
     this.keepGoing = keepGoing;
     queue = context.queue();
-    this.validator = validator;
+    this.context = context;
     this.listener = listener;
     this.faultPolicy = faultPolicy;
-    statistics = new RunStatistics(validator);
+    statistics = new RunStatistics();
     budget = new WorkBudget(context);
   }
 
-  public void addObserver(EventObserver observer) {
-    observers.add(observer);
+  /** Starts the trace of another consensus group. Group ids count from 0. */
+  public GroupTrace addGroupTrace() {
+    TraceValidator validator =
+        new TraceValidator(
+            context.target().getTarget().getProtocolProfile(),
+            RunContext.getInitialConfiguration(context.scenario()),
+            true);
+    GroupTrace trace = new GroupTrace(traces.size(), validator);
+    traces.add(trace);
+    statistics.addGroup(validator);
+    return trace;
   }
 
-  public void removeObserver(EventObserver observer) {
-    observers.remove(observer);
-  }
-
-  public void recordEvent(int node, int incarnation, long sequence, Event event) {
+  /**
+   * Records an event of the process on {@code node}.
+   *
+   * @param eventTraces the trace of its replica's group; for an event of the process itself, those
+   *     of all of its replicas, in the order of their group ids. Empty if it has no replica
+   * @param sequence counts all events of the incarnation
+   */
+  public void recordEvent(
+      List<GroupTrace> eventTraces, int node, int incarnation, long sequence, Event event) {
     if (stopped) {
       return;
     }
     try {
-      if (event instanceof Event.Recovered recovered) {
-        listener.onRecovery(
-            node,
-            recovered.state(),
-            validator.checkRecovery(validator.captureObligation(node), recovered.state()));
+      if (eventTraces.isEmpty()) {
+        digest.accept(node, incarnation, sequence, event);
+      } else {
+        recordInTraces(eventTraces, node, incarnation, sequence, event);
       }
-      statistics.countEvent(node, incarnation, event);
-      budget.chargeEvent(node, event);
-      digest.accept(node, incarnation, sequence, event);
-      validator.accept(node, incarnation, sequence, event);
-      for (int index = 0; index < observers.size(); index++) {
-        observers.get(index).observeEvent(node, event);
-      }
-      listener.onEvent(queue.getNowMicros(), node, incarnation, sequence, event);
     } catch (RuntimeException exception) {
       checkerError = exception;
     }
-    if (checkerError != null || (!keepGoing && validator.getFirstViolation() != null)) {
+    if (checkerError != null || (!keepGoing && hasViolation(eventTraces))) {
       lastEvent = event;
+      stopped = true;
+      queue.haltRun();
+    }
+  }
+
+  private void recordInTraces(
+      List<GroupTrace> eventTraces, int node, int incarnation, long sequence, Event event) {
+    GroupTrace first = eventTraces.get(0);
+    TraceValidator validator = first.getValidator();
+    RunListener groupListener = first.getGroupId() == 0 ? listener : RunListener.NONE;
+    if (event instanceof Event.Recovered recovered) {
+      groupListener.onRecovery(
+          node,
+          recovered.state(),
+          validator.checkRecovery(validator.captureObligation(node), recovered.state()));
+    }
+    statistics.countEvent(validator, node, incarnation, event);
+    budget.chargeEvent(node, event);
+    digest.accept(first.getGroupId() << Short.SIZE | node, incarnation, sequence, event);
+    long groupSequence = first.validateEvent(node, incarnation, event);
+    // An observer may record a further event, so every model must have this one before.
+    for (int index = 1; index < eventTraces.size(); index++) {
+      eventTraces.get(index).validateEvent(node, incarnation, event);
+    }
+    for (int index = 0; index < eventTraces.size(); index++) {
+      eventTraces.get(index).notifyObservers(node, event);
+    }
+    groupListener.onEvent(queue.getNowMicros(), node, incarnation, groupSequence, event);
+  }
+
+  private static boolean hasViolation(List<GroupTrace> eventTraces) {
+    for (int index = 0; index < eventTraces.size(); index++) {
+      if (eventTraces.get(index).getValidator().getFirstViolation() != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Halts the run, which then ends with {@code error} and without a verdict. */
+  public void reportError(RuntimeException error) {
+    if (!stopped) {
+      checkerError = error;
       stopped = true;
       queue.haltRun();
     }
@@ -120,10 +160,6 @@ public final class Recorder {
 
   public long getDigest() {
     return digest.getDigest();
-  }
-
-  public TraceValidator getValidator() {
-    return validator;
   }
 
   public RunStatistics getStatistics() {

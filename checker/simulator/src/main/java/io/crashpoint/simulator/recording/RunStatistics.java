@@ -33,7 +33,7 @@ public final class RunStatistics {
   private static final int MAX_THREAD_SWITCH_COUNT = 100_000;
 
   private final List<ThreadSwitch> threadSwitches = new ArrayList<>();
-  private final TraceValidator validator;
+  private final List<TraceValidator> validators = new ArrayList<>();
   private long eventCount;
   private long idleEventCount;
   private long quietMessageCount;
@@ -52,12 +52,14 @@ public final class RunStatistics {
   private boolean recoveryFailed;
   private @Nullable String undecidedStall;
 
-  RunStatistics(TraceValidator validator) {
-    this.validator = validator;
+  RunStatistics() {}
+
+  void addGroup(TraceValidator validator) {
+    validators.add(validator);
   }
 
-  /** Counts {@code event} before the validator consumes it. */
-  void countEvent(int node, int incarnation, Event event) {
+  /** Counts {@code event} before the {@code validator} of its group consumes it. */
+  void countEvent(TraceValidator validator, int node, int incarnation, Event event) {
     eventCount++;
     if (event instanceof Event.MessageSent sent) {
       quietMessageCount++;
@@ -78,7 +80,7 @@ public final class RunStatistics {
       quietMessageCount = 0;
       quietChunkCount = event instanceof Event.Applied ? 0 : quietChunkCount;
     } else {
-      countRareEvent(node, incarnation, event);
+      countRareEvent(validator, node, incarnation, event);
     }
   }
 
@@ -98,14 +100,14 @@ public final class RunStatistics {
   }
 
   /** Where the log is not reported, neither is the end of a save, so its start counts. */
-  public boolean isSnapshotSaved(Event event) {
-    return validator.getClaimLevel() == ClaimLevel.LOG
+  public static boolean isSnapshotSaved(ClaimLevel level, Event event) {
+    return level == ClaimLevel.LOG
         ? event instanceof Event.SnapshotSaved
         : event instanceof Event.SnapshotCaptured;
   }
 
   /** Infers from the state machine what an adapter below {@link ClaimLevel#LOG} does not claim. */
-  private void countUnreportedEvent(int node, Event event) {
+  private void countUnreportedEvent(TraceValidator validator, int node, Event event) {
     if (event instanceof Event.SnapshotCaptured captured) {
       savedSnapshotCount++;
       nonEmptySnapshots.countSave(captured.state().lastCommandIndex());
@@ -128,7 +130,7 @@ public final class RunStatistics {
     return recoveryFailed;
   }
 
-  private void countRareEvent(int node, int incarnation, Event event) {
+  private void countRareEvent(TraceValidator validator, int node, int incarnation, Event event) {
     recoveryFailed |=
         event instanceof Event.Failed failure
             && !failure.faultInjected()
@@ -137,7 +139,7 @@ public final class RunStatistics {
       nonEmptySnapshots.recordCapture(captured.state());
     }
     if (validator.getClaimLevel() != ClaimLevel.LOG) {
-      countUnreportedEvent(node, event);
+      countUnreportedEvent(validator, node, event);
     }
 
     if (event instanceof Event.SnapshotRestored) {
@@ -157,7 +159,8 @@ public final class RunStatistics {
               && !NodeSet.contains(
                   changed.configuration().voters() | changed.configuration().outgoingVoters(),
                   node));
-    } else if (event instanceof Event.SnapshotSaved saved && isSnapshotSaved(event)) {
+    } else if (event instanceof Event.SnapshotSaved saved
+        && isSnapshotSaved(validator.getClaimLevel(), event)) {
       nonEmptySnapshots.countSave(saved.snapshot().index());
       savedSnapshotCount++;
       noteSituation(Situation.SNAPSHOT, true);
@@ -195,8 +198,15 @@ public final class RunStatistics {
     }
   }
 
-  /** Notes a crash of {@code node}, before the validator learns of it. */
-  public void noteCrash(int node, Phase phase, FaultKind kind, @Nullable FaultKind previousFault) {
+  /**
+   * Notes a crash of {@code node}, before the {@code validator} of its first group learns of it.
+   */
+  public void noteCrash(
+      TraceValidator validator,
+      int node,
+      Phase phase,
+      FaultKind kind,
+      @Nullable FaultKind previousFault) {
     crashCount++;
     NodeView view = validator.getNodeView(node);
     long ownVoters = view.configuration().voters();
@@ -229,7 +239,8 @@ public final class RunStatistics {
   public boolean hasFullSizeTraffic() {
     return eventCount >= FULL_SIZE_EVENT_COUNT
         && 2 * idleEventCount <= eventCount
-        && validator.getSavedCommandCount() >= FULL_SIZE_WRITE_COUNT;
+        && validators.stream().mapToLong(TraceValidator::getSavedCommandCount).sum()
+            >= FULL_SIZE_WRITE_COUNT;
   }
 
   /** Returns whether the run has saved enough snapshots that are not empty to be full-size. */
@@ -295,8 +306,9 @@ public final class RunStatistics {
     work = runWork;
   }
 
+  /** Returns the size of the saved voter set of group 0. */
   public int countSavedVoters() {
-    return Long.bitCount(validator.getSavedConfiguration().voters());
+    return Long.bitCount(validators.get(0).getSavedConfiguration().voters());
   }
 
   public long getCrashCount() {
@@ -326,9 +338,9 @@ public final class RunStatistics {
     return situations;
   }
 
-  /** Returns the preconditions of the checks that the run has reached. */
+  /** Returns the preconditions of the checks that group 0 has reached. */
   public Set<Precondition> getPreconditions() {
-    return validator.getPreconditions();
+    return validators.get(0).getPreconditions();
   }
 
   public void setUndecidedStall(String description) {

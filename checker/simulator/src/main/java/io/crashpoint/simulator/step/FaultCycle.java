@@ -9,10 +9,12 @@ import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.liveness.LivenessCheck;
 import io.crashpoint.simulator.liveness.ResourceHistory;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -58,6 +60,7 @@ final class FaultCycle {
   private static final int REPETITIONS_PER_INTERVAL = 6;
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final Recorder recorder;
@@ -74,12 +77,13 @@ final class FaultCycle {
 
   FaultCycle(
       RunContext context,
-      Cluster cluster,
+      ConsensusGroup group,
       Clients clients,
       Recorder recorder,
       StepDispatcher dispatcher) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.recorder = recorder;
     this.dispatcher = dispatcher;
@@ -175,7 +179,7 @@ final class FaultCycle {
       dispatcher.runStep(new Step.Restart(Nodes.ALL), stepIndex);
     }
     String cause = saveEntries(entryCount, stepIndex);
-    long members = LivenessCheck.getMembers(recorder.getValidator());
+    long members = LivenessCheck.getMembers(group.getValidator());
     measuredNodes &= step.heal() ? members : members & findReachableNodes();
     if (cause != null || measuredNodes == 0) {
       return Objects.requireNonNullElse(cause, "no member had always reached the leader");
@@ -184,7 +188,7 @@ final class FaultCycle {
     Step catchUp = new Step.CatchUp(nodes);
     cause = dispatcher.runStep(catchUp, stepIndex);
     if (cause == null && repetitionNumber > SHORT_REPETITION_COUNT) {
-      waitForUnblockedNodes(cluster.selectNodes(nodes));
+      waitForUnblockedNodes(group.selectNodes(nodes));
     }
     boolean logBounded = step.compact() || findLongestInterval() > 0;
     return cause == null && logBounded ? compactLogs(nodes, step.compact(), stepIndex) : cause;
@@ -196,12 +200,12 @@ final class FaultCycle {
    */
   private @Nullable String compactLogs(Nodes nodes, boolean snapshotRequested, int stepIndex) {
     List<BooleanSupplier> checks = new ArrayList<>();
-    for (ClusterNode node : cluster.selectNodes(nodes)) {
-      long expectedCount = node.getSavedSnapshotCount() + (snapshotRequested ? 1 : 0);
+    for (ClusterNode node : group.selectNodes(nodes)) {
+      long expectedCount = group.getSavedSnapshotCount(node) + (snapshotRequested ? 1 : 0);
       int incarnationNumber = node.getIncarnationNumber();
       checks.add(
           () ->
-              node.getSavedSnapshotCount() >= expectedCount
+              group.getSavedSnapshotCount(node) >= expectedCount
                   && node.isRunning()
                   && node.getIncarnationNumber() == incarnationNumber);
     }
@@ -212,7 +216,7 @@ final class FaultCycle {
                 stepIndex)
             : null;
     if (cause == null && repetitionNumber > SHORT_REPETITION_COUNT) {
-      cause = waitForStableUsage(cluster.selectNodes(nodes));
+      cause = waitForStableUsage(group.selectNodes(nodes));
     }
     return cause != null || checks.stream().allMatch(BooleanSupplier::getAsBoolean)
         ? cause
@@ -229,7 +233,7 @@ final class FaultCycle {
 
   /** Some operations are reads, which save no entry. */
   private @Nullable String saveEntries(long entryCount, int stepIndex) {
-    TraceValidator validator = recorder.getValidator();
+    TraceValidator validator = group.getValidator();
     long expectedIndex = validator.getSavedIndex() + entryCount;
     for (int attempt = 0; attempt < MAX_WRITE_STEP_COUNT; attempt++) {
       String cause =
@@ -284,7 +288,7 @@ final class FaultCycle {
   }
 
   private long findReachableNodes() {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     long nodes = 0;
     for (ClusterNode node : cluster.getNodes()) {
       if (node.isRunning()
@@ -296,28 +300,29 @@ final class FaultCycle {
   }
 
   private void addSamples() {
-    for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
-      TraceValidator validator = recorder.getValidator();
+    for (ClusterNode node : group.selectNodes(Nodes.createNamed(measuredNodes))) {
+      TraceValidator validator = group.getValidator();
       histories
           .get(node.getId())
           .addSample(
               node.measureLibraryUsage(),
               validator.getSavedIndex(),
               validator.getNodeView(node.getId()).snapshotIndex());
-      node.withIncarnation(
-          incarnation ->
-              histories
-                  .get(node.getId())
-                  .recordPayloadSizes(
-                      ENTRY_OVERHEAD_BYTES + clients.getMaxCustomCommandBytes(),
-                      incarnation.getWorkloadSnapshotBytes()));
+      Replica replica = group.findReplica(node);
+      if (replica != null) {
+        histories
+            .get(node.getId())
+            .recordPayloadSizes(
+                ENTRY_OVERHEAD_BYTES + clients.getMaxCustomCommandBytes(),
+                replica.getWorkloadSnapshotBytes());
+      }
       nodesAfterError |= node.hasInjectedError() ? NodeSet.createSingleton(node.getId()) : 0;
     }
   }
 
   /** Returns the number of repetitions that the growth after {@code count} of them calls for. */
   private long checkGrowth(long count, boolean snapshotRequested) {
-    for (ClusterNode node : cluster.selectNodes(Nodes.createNamed(measuredNodes))) {
+    for (ClusterNode node : group.selectNodes(Nodes.createNamed(measuredNodes))) {
       FailureCause growth = findGrowth(node, snapshotRequested);
       if (growth != null && count < Step.RepeatCycle.LEAK_REPETITION_COUNT) {
         return Math.min(2 * count, Step.RepeatCycle.LEAK_REPETITION_COUNT);
@@ -335,9 +340,9 @@ final class FaultCycle {
       return null;
     }
     int snapshotInterval = findSnapshotInterval(node);
-    recorder.getValidator().recordPrecondition(Precondition.FAULT_CYCLE);
+    group.getValidator().recordPrecondition(Precondition.FAULT_CYCLE);
     if (snapshotInterval > 0 && !snapshotRequested) {
-      recorder.getValidator().recordPrecondition(Precondition.BOUNDED_LOG);
+      group.getValidator().recordPrecondition(Precondition.BOUNDED_LOG);
     }
     return histories.get(node.getId()).findGrowth(retention, snapshotRequested, snapshotInterval);
   }

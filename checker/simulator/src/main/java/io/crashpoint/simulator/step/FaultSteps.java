@@ -4,15 +4,18 @@ import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.cluster.DiskFaults;
 import java.util.List;
 
 /** Runs the steps that crash a node or replace its disk. */
 final class FaultSteps {
+  private final ConsensusGroup group;
   private final Cluster cluster;
 
-  FaultSteps(Cluster cluster) {
-    this.cluster = cluster;
+  FaultSteps(ConsensusGroup group) {
+    this.group = group;
+    cluster = group.getCluster();
   }
 
   void injectFault(long nodes, Step.Crash step, int stepIndex) {
@@ -22,7 +25,7 @@ final class FaultSteps {
             .getFaultInjector()
             .recordSkippedStep(step, stepIndex, "none of its nodes was running");
       }
-      cluster.crashNodes(step.nodes().plus(step.peers()), step.getEffect());
+      cluster.crashNodes(group.selectNodes(step.nodes().plus(step.peers())), step.getEffect());
     } else {
       cluster.getFaultInjector().armStep(nodes, step, stepIndex);
     }
@@ -51,7 +54,7 @@ final class FaultSteps {
   }
 
   private boolean isAnyNodeRunning(Nodes nodes) {
-    for (ClusterNode node : cluster.selectNodes(nodes)) {
+    for (ClusterNode node : group.selectNodes(nodes)) {
       if (node.isRunning()) {
         return true;
       }

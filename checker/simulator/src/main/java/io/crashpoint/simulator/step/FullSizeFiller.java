@@ -6,7 +6,7 @@ import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
 import java.util.function.Consumer;
@@ -20,15 +20,15 @@ final class FullSizeFiller {
   private static final int MAX_TRAFFIC_BATCH_COUNT = 400;
   private static final int BATCH_OPERATION_COUNT = 50;
 
-  private final Cluster cluster;
+  private final ConsensusGroup group;
   private final RunStatistics statistics;
   private final Consumer<Step> runner;
   private final RunContext context;
 
   FullSizeFiller(
-      RunContext context, Cluster cluster, RunStatistics statistics, Consumer<Step> runner) {
+      RunContext context, ConsensusGroup group, RunStatistics statistics, Consumer<Step> runner) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
     this.statistics = statistics;
     this.runner = runner;
   }
@@ -51,9 +51,7 @@ final class FullSizeFiller {
       // The returning node may depose the leader, whose successor must have compacted too.
       runStep(
           new Step.Snapshot(
-              attempt == 0
-                  ? Nodes.LEADER
-                  : Nodes.createNamed(cluster.getSavedVoters()).minus(node)));
+              attempt == 0 ? Nodes.LEADER : Nodes.createNamed(group.getSavedVoters()).minus(node)));
       runStep(new Step.Heal(Nodes.ALL));
       runStep(new Step.CatchUp(node));
     }
@@ -80,8 +78,8 @@ final class FullSizeFiller {
   }
 
   private Nodes drawFollower(RandomStream random) {
-    long voters = cluster.getSavedVoters();
-    long followers = voters & ~cluster.resolveNodes(Nodes.LEADER);
+    long voters = group.getSavedVoters();
+    long followers = voters & ~group.resolveNodes(Nodes.LEADER);
     return random.drawNodes(Nodes.createNamed(followers == 0 ? voters : followers), 1);
   }
 

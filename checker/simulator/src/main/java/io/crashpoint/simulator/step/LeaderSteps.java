@@ -3,6 +3,7 @@ package io.crashpoint.simulator.step;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
@@ -25,6 +26,7 @@ final class LeaderSteps {
   private static final int MERGE_ELECTION_TIMEOUTS = 20;
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final TraceValidator validator;
@@ -33,12 +35,13 @@ final class LeaderSteps {
 
   LeaderSteps(
       RunContext context,
-      Cluster cluster,
+      ConsensusGroup group,
       Clients clients,
       TraceValidator validator,
       ScriptMonitor monitor) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.validator = validator;
     this.monitor = monitor;
@@ -46,17 +49,17 @@ final class LeaderSteps {
   }
 
   @Nullable String waitForLeader() {
-    return monitor.runAttempts(() -> cluster.waitForLeader() ? null : NO_LEADER);
+    return monitor.runAttempts(() -> group.waitForLeader() ? null : NO_LEADER);
   }
 
   /** With {@code newTerm}, a candidate that leads already must be elected again. */
   @Nullable String electLeader(long candidates, boolean newTerm) {
-    long minimumTerm = newTerm ? cluster.getHighestLeaderTerm() + 1 : 0;
+    long minimumTerm = newTerm ? group.getHighestLeaderTerm() + 1 : 0;
     String cause =
         monitor.runAttempts(
             () -> {
               if (!isElected(candidates, minimumTerm)) {
-                boolean firstElection = cluster.getHighestLeaderTerm() == 0;
+                boolean firstElection = group.getHighestLeaderTerm() == 0;
                 steerElection(candidates);
                 if (firstElection && monitor.isRetrying()) {
                   queue.runUntil(this::isFirstEntryCommitted, context.getElectionTimeouts(1));
@@ -81,7 +84,7 @@ final class LeaderSteps {
     for (int count = 0; count < LONGER_LOG_ATTEMPT_COUNT && !queue.isHalted(); count++) {
       queue.advanceTime(context.getElectionTimeouts(MERGE_ELECTION_TIMEOUTS));
       // An election would end a stall that the earlier attempts caused, and so hide it.
-      if (!replicateWrite(cluster.getSavedVoters(), context.getElectionTimeouts(4))) {
+      if (!replicateWrite(group.getSavedVoters(), context.getElectionTimeouts(4))) {
         return false;
       }
       cluster
@@ -103,16 +106,16 @@ final class LeaderSteps {
 
   /** Returns whether the leader and {@code nodes} apply a new write in {@code timeoutMicros}. */
   private boolean replicateWrite(long nodes, long timeoutMicros) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     if (leader == null) {
       return false;
     }
-    long previousIndex = leader.getAppliedCommandIndex();
+    long previousIndex = group.getAppliedCommandIndex(leader);
     int[] nodeIds = NodeSet.toArray(nodes | NodeSet.createSingleton(leader.getId()));
     BooleanSupplier applied =
         () ->
             Arrays.stream(nodeIds)
-                .allMatch(id -> cluster.getNode(id).getAppliedCommandIndex() > previousIndex);
+                .allMatch(id -> group.getAppliedCommandIndex(cluster.getNode(id)) > previousIndex);
     clients.writeOnce(leader, 0, success -> {});
     queue.runUntil(applied, timeoutMicros);
     return applied.getAsBoolean();
@@ -129,13 +132,13 @@ final class LeaderSteps {
     int successor = Long.numberOfTrailingZeros(successors);
     return monitor.runAttempts(
         () -> {
-          ClusterNode leader = cluster.getLeader();
+          ClusterNode leader = group.getLeader();
           if (leader == null) {
             return NO_LEADER;
           }
-          leader.submitCall(library -> library.transferLeadership(successor));
+          group.submitCall(leader, library -> library.transferLeadership(successor));
           return cluster.getNode(successor).isRunning()
-                  && NodeSet.contains(cluster.getSavedVoters(), successor)
+                  && NodeSet.contains(group.getSavedVoters(), successor)
               ? null
               : NodeSet.formatNode(successor) + " was not a running voter";
         });
@@ -146,7 +149,7 @@ final class LeaderSteps {
    * new cluster may need all its voters, and a script that cuts one off could not go on.
    */
   private boolean isFirstEntryCommitted() {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     for (int id = 0; leader != null && id < cluster.getNodes().size(); id++) {
       if (cluster.getNode(id).isRunning()
           && cluster.getNetwork().isConnected(leader.getId(), id)
@@ -158,10 +161,10 @@ final class LeaderSteps {
   }
 
   private boolean isElected(long candidates, long minimumTerm) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     return leader != null
         && NodeSet.contains(candidates, leader.getId())
-        && leader.getLeaderTerm() >= minimumTerm;
+        && group.getLeaderTerm(leader) >= minimumTerm;
   }
 
   /**
@@ -169,7 +172,7 @@ final class LeaderSteps {
    * assumption.
    */
   private void steerElection(long candidates) {
-    long previousTerm = cluster.getHighestLeaderTerm();
+    long previousTerm = group.getHighestLeaderTerm();
     Predicate<Packet> undecodedFilter =
         context.getClaimLevel().includes(ClaimLevel.MESSAGES)
             ? packet -> false
@@ -187,7 +190,7 @@ final class LeaderSteps {
                           || undecodedFilter.test(packet);
                 });
     queue.runUntil(
-        () -> cluster.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
+        () -> group.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
     cluster.getNetwork().setDropFilter(packet -> false);
   }
 
@@ -196,7 +199,7 @@ final class LeaderSteps {
    * ClaimLevel#LOG}: a library with blocking calls would lose its leadership before it retried.
    */
   private boolean isSilencedLeader(int node, long previousTerm) {
-    long term = cluster.getNode(node).getLeaderTerm();
+    long term = group.getLeaderTerm(cluster.getNode(node));
     return term != 0 && (term <= previousTerm || context.getClaimLevel() == ClaimLevel.LOG);
   }
 }

@@ -9,6 +9,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.run.RunContext;
@@ -31,13 +32,15 @@ final class LifecycleSteps {
   private static final int STOP_ELECTION_TIMEOUTS = 20;
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private int damageCount;
 
-  LifecycleSteps(RunContext context, Cluster cluster, Clients clients) {
+  LifecycleSteps(RunContext context, ConsensusGroup group, Clients clients) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
   }
 
@@ -55,7 +58,7 @@ final class LifecycleSteps {
     if (step instanceof Step.Reconfigure change) {
       listMachines(step.nodes()).forEach(node -> node.getDeployment().changeSetting(change));
     } else {
-      cluster.selectNodes(step.nodes()).forEach(node -> changeMachine(node, step));
+      group.selectNodes(step.nodes()).forEach(node -> changeMachine(node, step));
     }
     return null;
   }
@@ -86,7 +89,7 @@ final class LifecycleSteps {
     }
     RandomStream random = context.createRandom("damage", damageCount++);
     boolean damaged = false;
-    for (ClusterNode node : cluster.selectNodes(selector)) {
+    for (ClusterNode node : group.selectNodes(selector)) {
       Incarnation incarnation = node.findIncarnation();
       if (incarnation != null && incarnation.getDisk().damageFile(random.nextLong())) {
         node.getExits().markFileDamaged();
@@ -98,14 +101,14 @@ final class LifecycleSteps {
 
   /** Includes the spares that have not started. */
   private List<ClusterNode> listMachines(Nodes selector) {
-    return Arrays.stream(NodeSet.toArray(cluster.resolveNodes(selector)))
+    return Arrays.stream(NodeSet.toArray(group.resolveNodes(selector)))
         .mapToObj(cluster::getNode)
         .toList();
   }
 
   private @Nullable String stopNodes(Step.Stop step) {
     Map<Boolean, List<ClusterNode>> nodesBySupport =
-        cluster.selectNodes(step.nodes()).stream()
+        group.selectNodes(step.nodes()).stream()
             .filter(node -> node.isRunning() && !node.isRestartMasked())
             .collect(
                 Collectors.partitioningBy(
@@ -153,7 +156,7 @@ final class LifecycleSteps {
     }
     clients.callOnce(node, false);
     clients.callOnce(node, true);
-    node.submitCall(TargetNode::requestSnapshot);
+    group.submitCall(node, TargetNode::requestSnapshot);
     cluster.getNetwork().redeliverPackets(node.getId(), 1, Network.Chunks.NONE);
     context
         .queue()

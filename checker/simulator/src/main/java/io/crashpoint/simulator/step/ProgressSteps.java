@@ -5,6 +5,7 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.liveness.LivenessCheck;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
@@ -28,6 +29,7 @@ final class ProgressSteps {
   private static final long MAX_WAIT_MICROS = Long.MAX_VALUE / 4;
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final TraceValidator validator;
@@ -41,12 +43,13 @@ final class ProgressSteps {
 
   ProgressSteps(
       RunContext context,
-      Cluster cluster,
+      ConsensusGroup group,
       Clients clients,
       TraceValidator validator,
       ScriptMonitor monitor) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.validator = validator;
     this.monitor = monitor;
@@ -69,17 +72,17 @@ final class ProgressSteps {
 
   /** A node that only {@code all} selects need not catch up if it cannot. */
   @Nullable String waitForCatchUp(Nodes selector) {
-    List<ClusterNode> nodes = cluster.selectNodes(selector);
+    List<ClusterNode> nodes = group.selectNodes(selector);
     long commandIndex = validator.getLastSavedCommandIndex();
     return monitor.runAttempts(
         () -> {
-          cluster.waitForLeader();
+          group.waitForLeader();
           String cause = null;
           for (ClusterNode node : nodes) {
             queue.runUntil(
-                () -> node.getAppliedCommandIndex() >= commandIndex || !canCatchUp(node),
+                () -> group.getAppliedCommandIndex(node) >= commandIndex || !canCatchUp(node),
                 context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
-            if (node.getAppliedCommandIndex() < commandIndex
+            if (group.getAppliedCommandIndex(node) < commandIndex
                 && (!selector.all() || canCatchUp(node))) {
               cause = describeLag(node, commandIndex);
             }
@@ -89,7 +92,7 @@ final class ProgressSteps {
   }
 
   private boolean canCatchUp(ClusterNode node) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     return isMember(node)
         && (leader == null || cluster.getNetwork().isConnected(leader.getId(), node.getId()));
   }
@@ -111,7 +114,7 @@ final class ProgressSteps {
 
   /** Of the nodes that only {@code all} selects, the running members must take a snapshot. */
   @Nullable String takeSnapshots(Nodes selector) {
-    List<ClusterNode> pendingNodes = new ArrayList<>(cluster.selectNodes(selector));
+    List<ClusterNode> pendingNodes = new ArrayList<>(group.selectNodes(selector));
     return monitor.runAttempts(
         () -> {
           for (SnapshotRequest request : requestSnapshots(pendingNodes)) {
@@ -134,7 +137,7 @@ final class ProgressSteps {
    * ClaimLevel#LOG} such a step ends at the capture, and stored scripts depend on that timing.
    */
   void waitForUnreportedSaves(Nodes selector) {
-    for (ClusterNode node : cluster.selectNodes(selector)) {
+    for (ClusterNode node : group.selectNodes(selector)) {
       long remainingMicros = saveEndMicros[node.getId()] - queue.getNowMicros();
       if (remainingMicros > 0) {
         queue.advanceTime(remainingMicros);
@@ -156,16 +159,16 @@ final class ProgressSteps {
                 node ->
                     new SnapshotRequest(
                         node,
-                        node.getSavedSnapshotCount(),
+                        group.getSavedSnapshotCount(node),
                         node.getIncarnationNumber(),
                         node.isRunning()))
             .toList();
-    nodes.forEach(node -> node.submitCall(TargetNode::requestSnapshot));
+    nodes.forEach(node -> group.submitCall(node, TargetNode::requestSnapshot));
     long deadline = queue.getNowMicros() + getSaveBoundMicros();
     for (SnapshotRequest request : requests) {
       ClusterNode node = request.node();
       queue.runUntil(
-          () -> node.getSavedSnapshotCount() > request.savedCount() || !node.isRunning(),
+          () -> group.getSavedSnapshotCount(node) > request.savedCount() || !node.isRunning(),
           Math.max(0, deadline - queue.getNowMicros()));
     }
     return requests;
@@ -177,13 +180,13 @@ final class ProgressSteps {
    */
   private boolean isComplete(SnapshotRequest request) {
     ClusterNode node = request.node();
-    if (node.getSavedSnapshotCount() > request.savedCount()) {
+    if (group.getSavedSnapshotCount(node) > request.savedCount()) {
       return true;
     }
     if (!node.isRunning() || node.getIncarnationNumber() != request.incarnationNumber()) {
       return request.running();
     }
-    long appliedIndex = node.getAppliedCommandIndex();
+    long appliedIndex = group.getAppliedCommandIndex(node);
     return appliedIndex >= 0
         && validator.getNodeView(node.getId()).snapshotIndex() >= Math.max(1, appliedIndex);
   }

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.step;
 import io.crashpoint.scenario.step.Script;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.run.RunContext;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,15 +22,17 @@ final class ScriptMonitor {
   private static final int RETRY_DELAY_ELECTION_TIMEOUTS = 3;
 
   private final RunContext context;
+
   private final Cluster cluster;
   private final Script script;
   private boolean retrying;
   private boolean retriesExhausted;
   private @Nullable String firstIncompleteStep;
 
-  ScriptMonitor(RunContext context, Cluster cluster) {
+  ScriptMonitor(RunContext context, ConsensusGroup group) {
     this.context = context;
-    this.cluster = cluster;
+
+    cluster = group.getCluster();
     script = context.scenario().script();
   }
 

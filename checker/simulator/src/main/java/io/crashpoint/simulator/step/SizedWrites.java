@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import org.jspecify.annotations.Nullable;
@@ -10,23 +10,23 @@ import org.jspecify.annotations.Nullable;
 /** Runs one step that writes commands of an exact size. */
 final class SizedWrites {
   private final RunContext context;
-  private final Cluster cluster;
+  private final ConsensusGroup group;
   private final Clients clients;
   private final Step.WriteSized step;
   private long succeededCount;
   private long replyCount;
 
-  SizedWrites(RunContext context, Cluster cluster, Clients clients, Step.WriteSized step) {
+  SizedWrites(RunContext context, ConsensusGroup group, Clients clients, Step.WriteSized step) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
     this.clients = clients;
     this.step = step;
   }
 
   /** Sends the commands that have not succeeded; returns why the step is incomplete, or null. */
   @Nullable String attemptWrites() {
-    cluster.waitForLeader();
-    ClusterNode leader = cluster.getLeader();
+    group.waitForLeader();
+    ClusterNode leader = group.getLeader();
     if (leader == null) {
       return LeaderSteps.NO_LEADER;
     }

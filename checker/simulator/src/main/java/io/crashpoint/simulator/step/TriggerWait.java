@@ -2,7 +2,7 @@ package io.crashpoint.simulator.step;
 
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one {@link Step.WaitFor}. It ends after the task in which the last expected event occurs.
  */
-final class TriggerWait implements Recorder.EventObserver {
+final class TriggerWait implements GroupTrace.EventObserver {
   private final Step.WaitFor step;
   private final long nodes;
   private long eventCount;
@@ -23,11 +23,11 @@ final class TriggerWait implements Recorder.EventObserver {
   }
 
   /** Returns why the step is incomplete, or null. */
-  @Nullable String waitForEvents(Recorder recorder, EventQueue queue) {
-    recorder.addObserver(this);
+  @Nullable String waitForEvents(GroupTrace trace, EventQueue queue) {
+    trace.addObserver(this);
     boolean complete =
         queue.runUntil(() -> eventCount >= step.count(), Durations.toMicros(step.timeout()));
-    recorder.removeObserver(this);
+    trace.removeObserver(this);
     return complete
         ? null
         : "only " + eventCount + " of " + step.count() + " events occurred before the timeout";

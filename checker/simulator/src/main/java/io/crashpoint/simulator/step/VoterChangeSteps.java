@@ -7,6 +7,7 @@ import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.liveness.IdleVoterChangeCheck;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the steps that change the voters. */
 final class VoterChangeSteps {
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final Recorder recorder;
@@ -32,15 +34,16 @@ final class VoterChangeSteps {
 
   VoterChangeSteps(
       RunContext context,
-      Cluster cluster,
+      ConsensusGroup group,
       Clients clients,
       Recorder recorder,
       ScriptMonitor monitor) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     this.recorder = recorder;
-    validator = recorder.getValidator();
+    validator = group.getValidator();
     this.monitor = monitor;
   }
 
@@ -50,15 +53,15 @@ final class VoterChangeSteps {
       return "the target's claim level is below " + ClaimLevel.VOTERS;
     }
 
-    long selected = cluster.resolveNodes(step.to()) & ~cluster.resolveNodes(step.without());
+    long selected = group.resolveNodes(step.to()) & ~group.resolveNodes(step.without());
     if (selected == 0) {
       return "it selects no voter";
     }
     long voters = excludeRemovedNodes(selected);
 
     cluster.startNewNodes(voters);
-    cluster.waitForLeader();
-    long previousVoters = cluster.getSavedVoters();
+    group.waitForLeader();
+    long previousVoters = group.getSavedVoters();
     String cause = monitor.runAttempts(() -> attemptChange(voters, step.until(), previousVoters));
     return voters == selected
         ? cause
@@ -94,13 +97,13 @@ final class VoterChangeSteps {
   }
 
   private void requestLearnerChange(long learners) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     int node = Long.numberOfTrailingZeros(findLearnerChanges(learners));
     if (leader != null && NodeSet.contains(learners, node)) {
-      leader.submitCall(library -> library.addLearner(node));
+      group.submitCall(leader, library -> library.addLearner(node));
     } else if (leader != null) {
       removedNodes |= canRejoin() ? 0 : NodeSet.createSingleton(node);
-      leader.submitCall(library -> library.removeLearner(node));
+      group.submitCall(leader, library -> library.removeLearner(node));
     }
   }
 
@@ -110,28 +113,28 @@ final class VoterChangeSteps {
 
   /** Returns the voters that a change to {@code voters} may name; 0 if it names no node. */
   long selectVoters(Nodes voters) {
-    return voters.isEmpty() ? 0 : excludeRemovedNodes(cluster.resolveNodes(voters));
+    return voters.isEmpty() ? 0 : excludeRemovedNodes(group.resolveNodes(voters));
   }
 
   private @Nullable String attemptChange(long voters, ChangeStage stage, long previousVoters) {
     if (stage == ChangeStage.REQUESTED) {
       requestChange(voters);
-      return cluster.getLeader() == null ? LeaderSteps.NO_LEADER : null;
+      return group.getLeader() == null ? LeaderSteps.NO_LEADER : null;
     }
     boolean appendOnly = stage == ChangeStage.FIRST_APPENDED;
     BooleanSupplier reached =
         () ->
-            cluster.areVotersSaved(voters)
+            group.areVotersSaved(voters)
                 || (appendOnly && hasLeaderOtherVoters(previousVoters))
                 || (stage == ChangeStage.FIRST_COMMITTED
-                    && cluster.getSavedVoters() != previousVoters);
-    IdleVoterChangeCheck idleCheck = new IdleVoterChangeCheck(context, cluster, clients, recorder);
+                    && group.getSavedVoters() != previousVoters);
+    IdleVoterChangeCheck idleCheck = new IdleVoterChangeCheck(context, group, clients, recorder);
     context
         .queue()
         .repeatUntil(
             () -> requestChange(voters),
             context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
-            () -> reached.getAsBoolean() || (appendOnly && cluster.getLeader() == null),
+            () -> reached.getAsBoolean() || (appendOnly && group.getLeader() == null),
             appendOnly
                 ? context.getElectionTimeouts(1)
                 : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
@@ -143,18 +146,18 @@ final class VoterChangeSteps {
     }
     return "the saved configuration was still "
         + validator.getSavedConfiguration()
-        + (cluster.getLeader() == null ? " and " + LeaderSteps.NO_LEADER : "");
+        + (group.getLeader() == null ? " and " + LeaderSteps.NO_LEADER : "");
   }
 
   private void requestChange(long voters) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     if (leader != null) {
-      leader.submitCall(library -> library.changeVoters(voters));
+      group.submitCall(leader, library -> library.changeVoters(voters));
     }
   }
 
   private boolean hasLeaderOtherVoters(long voters) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     return leader != null
         && validator.getNodeView(leader.getId()).configuration().voters() != voters;
   }

@@ -3,17 +3,16 @@ package io.crashpoint.simulator.workload;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
-import io.crashpoint.simulator.node.Incarnation;
-import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.node.Replica;
+import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.workload.Workload;
-import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import java.nio.ByteBuffer;
@@ -35,7 +34,7 @@ public final class Clients {
   private static final int PROGRESS_ELECTION_TIMEOUTS = 8;
 
   private final RunContext context;
-  private final Cluster cluster;
+  private final ConsensusGroup group;
   private final RandomStream random;
   private final CommandSizes sizes;
   private final DegenerateCommands degenerateCommands;
@@ -57,18 +56,18 @@ public final class Clients {
   private long highestAcknowledgedIndex;
   private long answeredReadCount;
 
-  public Clients(RunContext context, Cluster cluster, Recorder recorder) {
+  public Clients(RunContext context, ConsensusGroup group) {
     this.context = context;
-    this.cluster = cluster;
-    random = context.createRandom("clients", 0);
+    this.group = group;
+    random = context.createRandom("clients", group.getTrace().getGroupId());
     sizes = new CommandSizes(context, random);
     degenerateCommands = new DegenerateCommands(context);
     if (context.getSetting(TrafficSettings.BOUNDARY_PERCENT) > 0) {
-      recorder.addObserver(sizes::observeEvent);
+      group.getTrace().addObserver(sizes::observeEvent);
     }
     readsSupported =
         context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
-    leaderDiscovery = new LeaderDiscovery(context, cluster, this);
+    leaderDiscovery = new LeaderDiscovery(context, group, this);
   }
 
   /**
@@ -86,7 +85,7 @@ public final class Clients {
 
   /** Makes one call on the leader, if there is one, without a retry. */
   public void callLeader(boolean read) {
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     if (leader != null) {
       callOnce(leader, read);
     }
@@ -187,10 +186,10 @@ public final class Clients {
       activeClientCount--;
       return;
     }
-    ClusterNode leader = cluster.getLeader();
+    ClusterNode leader = group.getLeader();
     boolean read = random.drawPercent(context.getSetting(TrafficSettings.READ_PERCENT));
     if (random.drawPercent(OTHER_NODE_PERCENT)) {
-      callOnce(cluster.drawOtherNode(random), true);
+      callOnce(group.drawOtherNode(random), true);
     }
     if (leader == null) {
       queue.scheduleAfter(
@@ -243,23 +242,25 @@ public final class Clients {
         command != null
             && command.length >= Long.BYTES
             && ByteBuffer.wrap(command).getLong() == callId;
-    node.withIncarnation(
-        incarnation ->
-            incarnation.submitCall(
-                library -> {
-                  incarnation.recordEvent(new Event.ClientCalled(callId, commandHash));
-                  Reply reply = new Reply(incarnation, callId, commandHash, unique, completion);
-                  if (command == null) {
-                    library.requestRead(reply);
-                  } else {
-                    library.proposeCommand(command, reply);
-                  }
-                }));
+    Replica replica = group.findReplica(node);
+    if (replica == null) {
+      return;
+    }
+    replica.submitCall(
+        library -> {
+          replica.recordEvent(new Event.ClientCalled(callId, commandHash));
+          Reply reply = new Reply(replica, callId, commandHash, unique, completion);
+          if (command == null) {
+            library.requestRead(reply);
+          } else {
+            library.proposeCommand(command, reply);
+          }
+        });
   }
 
   /** Records a reply, unless its incarnation has crashed. */
   private final class Reply implements OperationCallback {
-    private final Incarnation incarnation;
+    private final Replica replica;
     private final long callId;
     private final long commandHash;
 
@@ -269,13 +270,13 @@ public final class Clients {
     private final Consumer<Boolean> completion;
 
     Reply(
-        Incarnation incarnation,
+        Replica replica,
         long callId,
         long commandHash,
         boolean unique,
         Consumer<Boolean> completion) {
       this.unique = unique;
-      this.incarnation = incarnation;
+      this.replica = replica;
       this.callId = callId;
       this.commandHash = commandHash;
       this.completion = completion;
@@ -283,17 +284,16 @@ public final class Clients {
 
     @Override
     public void onSuccess(long index) {
-      if (!incarnation.isAlive()) {
+      if (!replica.isAlive()) {
         return;
       }
       if (commandHash == 0) {
-        incarnation.recordEvent(
-            new Event.ReadAnswered(callId, incarnation.getStateMachine().getDigest()));
+        replica.recordEvent(new Event.ReadAnswered(callId, replica.getStateMachine().getDigest()));
         answeredReadCount++;
       } else {
-        incarnation.recordEvent(new Event.WriteAcknowledged(callId, commandHash, index));
+        replica.recordEvent(new Event.WriteAcknowledged(callId, commandHash, index));
         highestAcknowledgedIndex = Math.max(highestAcknowledgedIndex, index);
-        leaderDiscovery.recordAcknowledgement(incarnation.getNodeId());
+        leaderDiscovery.recordAcknowledgement(replica.getNodeId());
       }
       completion.accept(true);
     }
@@ -310,8 +310,8 @@ public final class Clients {
     }
 
     private void recordFailure(Event event) {
-      if (incarnation.isAlive()) {
-        incarnation.recordEvent(event);
+      if (replica.isAlive()) {
+        replica.recordEvent(event);
         completion.accept(false);
       }
     }

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.workload;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.ClaimLevel;
 
@@ -12,6 +13,7 @@ import io.crashpoint.trace.ClaimLevel;
  */
 final class LeaderDiscovery {
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
   private final boolean enabled;
@@ -19,9 +21,10 @@ final class LeaderDiscovery {
   private long nextTrialMicros;
   private long trialCount;
 
-  LeaderDiscovery(RunContext context, Cluster cluster, Clients clients) {
+  LeaderDiscovery(RunContext context, ConsensusGroup group, Clients clients) {
     this.context = context;
-    this.cluster = cluster;
+    this.group = group;
+    cluster = group.getCluster();
     this.clients = clients;
     enabled = !context.getClaimLevel().includes(ClaimLevel.LEADERS);
     if (enabled) {
@@ -34,7 +37,7 @@ final class LeaderDiscovery {
       lastAcknowledgementMicros = context.queue().getNowMicros();
       nextTrialMicros = lastAcknowledgementMicros + context.getElectionTimeouts(1) / 2;
       trialCount = 0;
-      cluster.presumeLeader(cluster.getNode(node));
+      group.presumeLeader(cluster.getNode(node));
     }
   }
 
@@ -48,12 +51,12 @@ final class LeaderDiscovery {
   private void runTrial() {
     long nowMicros = context.queue().getNowMicros();
     if (nowMicros - lastAcknowledgementMicros > context.getElectionTimeouts(1)) {
-      cluster.presumeLeader(null);
+      group.presumeLeader(null);
     }
     if (nowMicros >= nextTrialMicros) {
       trialCount++;
       nextTrialMicros = nowMicros + context.getElectionTimeouts(Math.min(trialCount, 32)) / 8;
-      ClusterNode leader = cluster.getLeader();
+      ClusterNode leader = group.getLeader();
       cluster.getNodes().stream()
           .filter(node -> leader == null || node == leader)
           .forEach(node -> clients.callOnce(node, false));

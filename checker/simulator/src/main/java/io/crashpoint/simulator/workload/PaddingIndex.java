@@ -2,9 +2,9 @@ package io.crashpoint.simulator.workload;
 
 import io.crashpoint.disk.GeneratedBytes;
 import io.crashpoint.scenario.setting.ClusterSettings;
-import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.target.SnapshotPadding;
+import io.crashpoint.target.internal.SnapshotPadding;
 import io.crashpoint.trace.Event;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -42,11 +42,11 @@ public final class PaddingIndex implements GeneratedBytes {
   }
 
   /** Lets the disks of {@code context} pack the padding, if its snapshots are large. */
-  public static void attachToRun(RunContext context, Recorder recorder) {
+  public static void attachToRun(RunContext context, GroupTrace trace) {
     long snapshotBytes = context.getSetting(ClusterSettings.SNAPSHOT_BYTES);
     if (snapshotBytes >= MIN_PACKED_BYTES) {
       PaddingIndex index = new PaddingIndex(snapshotBytes);
-      recorder.addObserver(index::observeEvent);
+      trace.addObserver(index::observeEvent);
       context.pagePool().setGeneratedBytes(index);
     }
   }

@@ -7,13 +7,16 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.node.Replica;
+import io.crashpoint.simulator.node.ReplicaHost;
+import io.crashpoint.simulator.node.WorkloadDriver.CommandGiven;
+import io.crashpoint.simulator.node.WorkloadDriver.Observation;
+import io.crashpoint.simulator.node.WorkloadDriver.StateReached;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.target.workload.WorkloadDriver.CommandGiven;
-import io.crashpoint.target.workload.WorkloadDriver.Observation;
-import io.crashpoint.target.workload.WorkloadDriver.StateReached;
 import io.crashpoint.trace.Event;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,35 +28,39 @@ import org.jspecify.annotations.Nullable;
  * without faults, which applies each committed command once and never restores a snapshot. Like a
  * real replica, it has its own classes, identity hash codes and orders of hashed collections.
  */
-public final class ReplayCheck implements IncarnationHost {
+public final class ReplayCheck implements IncarnationHost, ReplicaHost {
   private final RunContext context;
+
   private final Cluster cluster;
   private final TraceValidator validator;
   private final RunContext replayContext;
-  private final Incarnation replay;
+  private final Incarnation replayProcess;
+  private final Replica replay;
   private final Map<Long, Long> digestsByIndex = new HashMap<>();
   private long replayedIndex;
   private int pendingOperationCount = 1;
   private @Nullable FailureCause replayFailure;
 
-  /** Starts to check the nodes of {@code cluster}, whose target must have a workload. */
-  public ReplayCheck(RunContext context, Cluster cluster, TraceValidator validator) {
-    this.validator = validator;
+  /** Starts to check the nodes of {@code group}, whose target must have a workload. */
+  public ReplayCheck(RunContext context, ConsensusGroup group) {
     this.context = context;
-    this.cluster = cluster;
+    validator = group.getValidator();
+
+    cluster = group.getCluster();
     replayContext =
         context.withNewQueue().withDeployment(context.target().getSaltedCopy(), context.scenario());
-    replay = new Incarnation(replayContext, this, 0, 0, DiskImage.EMPTY);
+    replayProcess = new Incarnation(replayContext, this, 0, 0, DiskImage.EMPTY);
+    replay = replayProcess.addReplica(this, Replica.ROOT_DIRECTORY);
     runInReplay(() -> replay.startWorkload(() -> pendingOperationCount--));
     // An observation is made inside a node's task, and the replay needs a task of its own.
-    cluster.setWorkloadListener(
+    group.setWorkloadListener(
         (node, observation) ->
             context.queue().scheduleAfter(0, () -> handleObservation(node, observation)));
   }
 
   public void releaseResources() {
-    replay.endProcess();
-    replay.releaseResources();
+    replayProcess.endProcess();
+    replayProcess.releaseResources();
   }
 
   /**
@@ -149,7 +156,7 @@ public final class ReplayCheck implements IncarnationHost {
 
   @Override
   public void handleFailure(Event.FailureKind kind, FailureCause cause) {
-    replay.endProcess();
+    replayProcess.endProcess();
     replayFailure = cause;
   }
 }

@@ -4,8 +4,8 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.network.Network;
-import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 
@@ -29,20 +29,22 @@ public final class RestartTraffic {
     random = context.createRandom("restarts", 0);
   }
 
-  public static void attachToRun(
-      RunContext context, Cluster cluster, Clients clients, Recorder recorder) {
+  public static void attachToRun(RunContext context, ConsensusGroup group, Clients clients) {
+    Cluster cluster = group.getCluster();
     RestartTraffic traffic = new RestartTraffic(context, cluster.getNetwork(), clients);
     cluster.setRestartListener(traffic::handleRestart);
     long replayPercent = context.getSetting(EnvironmentSettings.REPLAY_PERCENT);
     if (replayPercent > 0) {
-      recorder.addObserver(
-          (node, event) -> {
-            if (event instanceof Event.Recovered
-                && cluster.getNode(node).getIncarnationNumber() > 1
-                && traffic.random.drawPercent(replayPercent)) {
-              cluster.getNetwork().replayStalePackets(node);
-            }
-          });
+      group
+          .getTrace()
+          .addObserver(
+              (node, event) -> {
+                if (event instanceof Event.Recovered
+                    && cluster.getNode(node).getIncarnationNumber() > 1
+                    && traffic.random.drawPercent(replayPercent)) {
+                  cluster.getNetwork().replayStalePackets(node);
+                }
+              });
     }
   }
 

@@ -60,6 +60,8 @@ class PhaseTrackerTest {
 
   private Phase recordWriteAfter(Event... events) {
     List.of(events).forEach(tracker::recordEvent);
-    return tracker.recordCall(new StorageCall(CallKind.WRITE, "log", null, 0, 1));
+    Phase phase = tracker.getPhase();
+    tracker.recordCall(new StorageCall(CallKind.WRITE, "log", null, 0, 1));
+    return phase;
   }
 }

@@ -151,7 +151,7 @@ class NetworkTest {
     Message message = new Message(kind, 1, index, 1, false);
     for (int sent = 0; sent < count; sent++) {
       network.sendPacket(
-          new Packet(network.createMessageId(), 0, 1, "", message),
+          new Packet(network.createMessageId(), 0, 0, 1, "", message),
           context.queue().getNowMicros(),
           0);
     }

@@ -13,7 +13,7 @@ class TrafficLogTest {
         .isEqualTo("no node with the newest log campaigns");
 
     traffic.recordPacket(
-        new Packet(1, 2, 0, "", new Message(Message.Kind.APPEND_REQUEST, 5, 0, 0, false)), 1);
+        new Packet(1, 0, 2, 0, "", new Message(Message.Kind.APPEND_REQUEST, 5, 0, 0, false)), 1);
 
     assertThat(traffic.describeElections(0b100, 0b111, 0)).isEqualTo("appends are unanswered");
   }

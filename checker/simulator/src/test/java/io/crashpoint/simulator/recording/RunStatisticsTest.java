@@ -17,17 +17,18 @@ class RunStatisticsTest {
   @ValueSource(booleans = {true, false})
   void onlySnapshotsWithBytesCountTowardsFullSize(boolean empty) {
     Configuration voters = new Configuration(0b111, 0, 0);
-    RunStatistics statistics =
-        new RunStatistics(new TraceValidator(ProtocolProfile.JOINT_CONSENSUS, voters, true));
+    TraceValidator validator = new TraceValidator(ProtocolProfile.JOINT_CONSENSUS, voters, true);
+    RunStatistics statistics = new RunStatistics();
     for (int index = 1; index <= 5; index++) {
       SnapshotMetadata snapshot = new SnapshotMetadata(index, 1, voters);
       statistics.countEvent(
+          validator,
           0,
           1,
           new Event.SnapshotCaptured(
               new StateDigest(index, empty ? Digests.EMPTY_STATE : 77, true)));
-      statistics.countEvent(0, 1, new Event.SnapshotSaved(snapshot));
-      statistics.countEvent(1, 1, new Event.InstallFinished(snapshot, index));
+      statistics.countEvent(validator, 0, 1, new Event.SnapshotSaved(snapshot));
+      statistics.countEvent(validator, 1, 1, new Event.InstallFinished(snapshot, index));
     }
 
     assertThat(statistics.hasFullSizeSaves()).isEqualTo(!empty);

@@ -2,16 +2,16 @@ package io.crashpoint.simulator.step;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
-import io.crashpoint.trace.ProtocolProfile;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -20,17 +20,12 @@ class FullSizeFillerTest {
   @Test
   void addedCrashMayFindItsNodeDown() {
     RunContext context = FakeRuns.createContext("steps: [fill]");
-    TraceValidator validator =
-        new TraceValidator(
-            ProtocolProfile.JOINT_CONSENSUS,
-            RunContext.getInitialConfiguration(context.scenario()),
-            true);
-    Recorder recorder = new Recorder(context, validator, RunListener.NONE, FaultPolicy.NONE, false);
+    Recorder recorder = new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
     Cluster cluster = new Cluster(context, recorder);
-    StepRunner runner =
-        new StepRunner(context, cluster, new Clients(context, cluster, recorder), recorder);
+    ConsensusGroup group = cluster.addGroup(Replica.ROOT_DIRECTORY);
+    StepRunner runner = new StepRunner(context, group, new Clients(context, group), recorder);
     List<Step> steps = new ArrayList<>();
-    new FullSizeFiller(context, cluster, recorder.getStatistics(), steps::add).fillRun();
+    new FullSizeFiller(context, group, recorder.getStatistics(), steps::add).fillRun();
     List<Step> crashes = steps.stream().filter(Step.Crash.class::isInstance).toList();
     crashes.forEach(crash -> runner.runStep(crash, 0));
 

@@ -3,13 +3,13 @@ package io.crashpoint.triage.location;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.Event;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -98,7 +98,7 @@ final class RunSpectrum implements RunListener {
 
   private void addExecution(int siteIndex, int outcome) {
     executionCount++;
-    NodeEnvironment environment = sandbox.getEnvironment();
+    SandboxedProcess environment = sandbox.getEnvironment();
     int outcomeIndex = outcomes.findIndex(siteIndex, outcome);
     if (environment != null && outcomeIndex >= 0) {
       clusterClock.addExecution(outcomeIndex);

@@ -1,10 +1,12 @@
-package io.crashpoint.target;
+package io.crashpoint.simulator.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.target.Command;
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.SnapshotSink;
 import io.crashpoint.target.workload.Workload;
-import io.crashpoint.target.workload.WorkloadDriver;
 import io.crashpoint.target.workload.WorkloadState;
 import java.io.IOException;
 import java.io.InputStream;

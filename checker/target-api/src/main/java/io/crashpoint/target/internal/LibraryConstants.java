@@ -1,4 +1,4 @@
-package io.crashpoint.target;
+package io.crashpoint.target.internal;
 
 import java.util.List;
 

@@ -1,4 +1,4 @@
-package io.crashpoint.target;
+package io.crashpoint.target.internal;
 
 import io.crashpoint.trace.StateDigest;
 import java.nio.ByteBuffer;
@@ -18,15 +18,15 @@ import org.jspecify.annotations.Nullable;
  * state digest (longs), intact flag (byte), key count (int), keys and values, CRC-32C of all that
  * (int).
  */
-record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
-  static final int FORMAT_VERSION = 1;
-  static final int HEADER_SIZE_OFFSET = 4;
-  static final int TOTAL_SIZE_OFFSET = 8;
-  static final int DIGEST_OFFSET = 24;
-  static final int MIN_HEADER_BYTES = 41;
+public record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
+  public static final int FORMAT_VERSION = 1;
+  public static final int HEADER_SIZE_OFFSET = 4;
+  public static final int TOTAL_SIZE_OFFSET = 8;
+  public static final int DIGEST_OFFSET = 24;
+  public static final int MIN_HEADER_BYTES = 41;
 
   /** Returns the header of a snapshot of at least {@code minimumTotalBytes}. */
-  byte[] encode(long minimumTotalBytes) {
+  public byte[] encode(long minimumTotalBytes) {
     List<byte[]> fields = new ArrayList<>(2 * values.size());
     int size = MIN_HEADER_BYTES;
     for (Map.Entry<String, byte[]> entry : values.entrySet()) {
@@ -49,7 +49,7 @@ record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
   }
 
   /** Returns the content of {@code header}, or null if its checksum does not match. */
-  static @Nullable SnapshotContent decode(byte[] header) {
+  public static @Nullable SnapshotContent decode(byte[] header) {
     ByteBuffer buffer = ByteBuffer.wrap(header);
     if (buffer.getInt(header.length - Integer.BYTES) != computeChecksum(header)) {
       return null;
@@ -63,7 +63,7 @@ record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
   }
 
   /** Returns the state in {@code header}, whose position is then at the key count. */
-  static StateDigest decodeState(ByteBuffer header) {
+  public static StateDigest decodeState(ByteBuffer header) {
     header.position(TOTAL_SIZE_OFFSET + Long.BYTES);
     return new StateDigest(header.getLong(), header.getLong(), header.get() != 0);
   }

@@ -1,24 +1,22 @@
-package io.crashpoint.target.workload;
+package io.crashpoint.simulator.node;
 
+import io.crashpoint.target.internal.AttachedState;
+import io.crashpoint.target.workload.Workload;
+import io.crashpoint.target.workload.WorkloadState;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one {@link WorkloadState} the commands and snapshots that it does not include yet, and
- * observes it after each. The harness uses this class; adapters and workloads do not.
+ * observes it after each.
  */
-public final class WorkloadDriver {
-  /** The key of the commands, and of the part of a snapshot, that belong to the workload. */
-  public static final String KEY = "workload";
-
+public final class WorkloadDriver implements AttachedState {
   /** What a state has just done. */
   public enum Operation {
     OPEN,
@@ -59,17 +57,13 @@ public final class WorkloadDriver {
     this.failureHandler = failureHandler;
   }
 
-  /** Opens the state of {@code workload} in its own directory below {@code dataDirectory}. */
-  public void openState(Workload workload, Path dataDirectory) throws IOException {
-    Path directory = Files.createDirectories(dataDirectory.resolve(KEY));
-    try (FileChannel parent = FileChannel.open(dataDirectory)) {
-      parent.force(true);
-    }
+  /** Opens the state of {@code workload} in the existing {@code directory}. */
+  public void openState(Workload workload, Path directory) throws IOException {
     state = workload.openState(directory);
     callState(current -> observeState(Operation.OPEN, current.getAppliedIndex(), current));
   }
 
-  /** Applies {@code command}, unless the state includes {@code index}. */
+  @Override
   public void applyCommand(long index, byte[] command) {
     callState(
         current -> {
@@ -81,7 +75,7 @@ public final class WorkloadDriver {
         });
   }
 
-  /** Returns the applied index, which may be ahead of the library's, and the state's snapshot. */
+  @Override
   public byte[] captureSnapshot() {
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     callState(
@@ -98,7 +92,7 @@ public final class WorkloadDriver {
     return lastSnapshotBytes;
   }
 
-  /** Restores a result of {@link #captureSnapshot}, unless the state includes its index. */
+  @Override
   public void restoreSnapshot(byte[] snapshot) {
     callState(
         current -> {

@@ -1,4 +1,4 @@
-package io.crashpoint.target;
+package io.crashpoint.target.internal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,9 +1,9 @@
-package io.crashpoint.target;
+package io.crashpoint.target.internal;
 
 import java.util.regex.Pattern;
 
 /** The default of {@link Target#getFileRole}. */
-final class DefaultFileRole {
+public final class DefaultFileRole {
   private static final int UUID_LENGTH = 36;
   private static final int FIRST_HYPHEN_OFFSET = 8;
   private static final Pattern UUID =
@@ -12,7 +12,7 @@ final class DefaultFileRole {
   private DefaultFileRole() {}
 
   /** Uses a loop, because a regular expression over every path took 2% of a campaign's time. */
-  static String computeRole(String path) {
+  public static String computeRole(String path) {
     char[] role = new char[path.length()];
     int length = 0;
     boolean hasHyphen = path.indexOf('-') >= 0;

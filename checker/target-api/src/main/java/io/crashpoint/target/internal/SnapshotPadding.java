@@ -1,4 +1,4 @@
-package io.crashpoint.target;
+package io.crashpoint.target.internal;
 
 import io.crashpoint.trace.Digests;
 import java.lang.invoke.MethodHandles;

@@ -1,4 +1,4 @@
-package io.crashpoint.target;
+package io.crashpoint.target.internal;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -6,15 +6,15 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** Length-prefixed fields of commands and snapshots. */
-final class Fields {
+public final class Fields {
   private Fields() {}
 
-  static void putBytes(ByteBuffer buffer, byte[] bytes) {
+  public static void putBytes(ByteBuffer buffer, byte[] bytes) {
     buffer.putInt(bytes.length).put(bytes);
   }
 
   /** {@code buffer} must wrap an array. */
-  static byte[] getBytes(ByteBuffer buffer) {
+  public static byte[] getBytes(ByteBuffer buffer) {
     int length = buffer.getInt();
     if (length < 0 || length > buffer.remaining()) {
       throw new BufferUnderflowException();
@@ -25,7 +25,7 @@ final class Fields {
   }
 
   /** Returns false if {@code buffer} holds fewer than {@code fieldCount} whole fields. */
-  static boolean skipFields(ByteBuffer buffer, int fieldCount) {
+  public static boolean skipFields(ByteBuffer buffer, int fieldCount) {
     for (int index = 0; index < fieldCount; index++) {
       int length = buffer.remaining() < Integer.BYTES ? -1 : buffer.getInt();
       if (length < 0 || length > buffer.remaining()) {
@@ -36,7 +36,7 @@ final class Fields {
     return true;
   }
 
-  static String getString(ByteBuffer buffer) {
+  public static String getString(ByteBuffer buffer) {
     return new String(getBytes(buffer), StandardCharsets.UTF_8);
   }
 }

@@ -1,0 +1,48 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import java.util.List;
+
+/**
+ * A process without a replica, on a machine of its own. It has its own disk, threads and static
+ * fields, and no fault of a node ends it. No model judges it, so its failure is an error of the
+ * run.
+ */
+public final class ClientProcess implements IncarnationHost {
+  private final Recorder recorder;
+  private final int id;
+  private final Incarnation incarnation;
+  private long sequence;
+
+  ClientProcess(RunContext context, Recorder recorder, int id) {
+    this.recorder = recorder;
+    this.id = id;
+    incarnation = new Incarnation(context, this, id, 1, DiskImage.EMPTY);
+  }
+
+  public Incarnation getIncarnation() {
+    return incarnation;
+  }
+
+  @Override
+  public void recordProcessEvent(Event event) {
+    recorder.recordEvent(List.of(), id, 1, sequence++, event);
+  }
+
+  @Override
+  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
+    incarnation.endProcess();
+    recorder.reportError(new IllegalStateException("a client process failed: " + cause.reason()));
+  }
+
+  void releaseResources() {
+    incarnation.endProcess();
+    incarnation.releaseResources();
+  }
+}

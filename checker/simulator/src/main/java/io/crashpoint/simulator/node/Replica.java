@@ -1,0 +1,279 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.NodeObserver;
+import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.TaskExecutor;
+import io.crashpoint.target.workload.Workload;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.RecoveredState;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One consensus group's replica in an {@link Incarnation}: the environment that the adapter sees.
+ * It has its own state machine and directory, and shares the disk, threads and clocks of its
+ * process.
+ */
+public final class Replica implements NodeEnvironment, NodeObserver {
+  /** The directory name of a replica that has the whole disk. */
+  public static final String ROOT_DIRECTORY = "";
+
+  private final RunContext context;
+  private final Incarnation process;
+  private final ReplicaHost host;
+  private final String directoryName;
+  private final KeyValueStateMachine stateMachine;
+  private final WorkloadDriver workloadDriver =
+      new WorkloadDriver(this::observeWorkload, this::reportFailure);
+  private @Nullable TargetNode targetNode;
+  private boolean quorumEligible = true;
+
+  Replica(RunContext context, Incarnation process, ReplicaHost host, String directoryName) {
+    this.context = context;
+    this.process = process;
+    this.host = host;
+    this.directoryName = directoryName;
+    stateMachine =
+        new KeyValueStateMachine(
+            context.getSetting(ClusterSettings.SNAPSHOT_BYTES),
+            this::recordEvent,
+            context.target().getWorkload() == null ? null : workloadDriver);
+  }
+
+  /** Prepares the directory of a replica that has never run. Must be called in a task. */
+  void formatDirectory() throws IOException {
+    createDirectory();
+    context.target().getTarget().formatNode(this, getInitialConfiguration());
+  }
+
+  /** Starts the workload's state and the library. */
+  public void startLibrary() {
+    process.submitTask(
+        () -> {
+          createDirectory();
+          openWorkload();
+          if (isAlive()) {
+            targetNode = context.target().getTarget().startNode(this);
+          }
+        });
+  }
+
+  /** Starts the workload's state without a library, and then runs {@code completion}. */
+  public void startWorkload(Runnable completion) {
+    process.submitTask(
+        () -> {
+          openWorkload();
+          completion.run();
+        });
+  }
+
+  /**
+   * Applies {@code command} to the state that {@link #startWorkload} opened, and then runs {@code
+   * completion}.
+   */
+  public void applyToWorkload(long index, byte[] command, Runnable completion) {
+    process.submitTask(
+        () -> {
+          workloadDriver.applyCommand(index, command);
+          completion.run();
+        });
+  }
+
+  /** Returns the size of the workload's state in the latest captured snapshot, or 0. */
+  public long getWorkloadSnapshotBytes() {
+    return workloadDriver.getLastSnapshotBytes();
+  }
+
+  /** A replaced disk is empty, so each start may have to create the directory. */
+  private void createDirectory() throws IOException {
+    if (!directoryName.equals(ROOT_DIRECTORY)) {
+      createDurableDirectory(process.getDataDirectory(), directoryName);
+    }
+  }
+
+  private void openWorkload() throws IOException {
+    Workload workload = context.target().getWorkload();
+    if (workload != null) {
+      workloadDriver.openState(
+          workload, createDurableDirectory(getDataDirectory(), WorkloadDriver.KEY));
+    }
+  }
+
+  private static Path createDurableDirectory(Path parent, String name) throws IOException {
+    Path directory = Files.createDirectories(parent.resolve(name));
+    try (FileChannel channel = FileChannel.open(parent)) {
+      channel.force(true);
+    }
+    return directory;
+  }
+
+  private void observeWorkload(WorkloadDriver.Observation observation) {
+    if (isAlive()) {
+      host.observeWorkload(observation);
+    }
+  }
+
+  /** Calls the library on the protocol executor, unless the incarnation ends first. */
+  public void submitCall(Consumer<TargetNode> call) {
+    process
+        .getScheduler()
+        .getProtocolExecutor()
+        .submitFromOutside(() -> call.accept(Objects.requireNonNull(targetNode)));
+  }
+
+  /** Returns whether the adapter has started a node whose resources are not yet released. */
+  boolean hasTargetNode() {
+    return targetNode != null;
+  }
+
+  /** Returns the adapter's node, at most once, so that its resources can be released. */
+  @Nullable TargetNode removeTargetNode() {
+    TargetNode removed = targetNode;
+    targetNode = null;
+    return removed;
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  public void recordEvent(Event event) {
+    if (isAlive()) {
+      process.chargeEvent();
+      host.recordEvent(event);
+      if (event instanceof Event.Applied) {
+        process.getExceptions().recordProgress();
+      }
+    }
+  }
+
+  public boolean isQuorumEligible() {
+    return quorumEligible;
+  }
+
+  @Override
+  public int getNodeId() {
+    return process.getNodeId();
+  }
+
+  @Override
+  public List<Integer> getNodeIds() {
+    return IntStream.range(0, context.scenario().settings().getNodeCount()).boxed().toList();
+  }
+
+  @Override
+  public Configuration getInitialConfiguration() {
+    return RunContext.getInitialConfiguration(context.scenario());
+  }
+
+  @Override
+  public void writeLog(String text) {
+    process.writeLog(text);
+  }
+
+  @Override
+  public NodeSettings getSettings() {
+    return process.getSettings();
+  }
+
+  @Override
+  public Path getDataDirectory() {
+    Path root = process.getDataDirectory();
+    return directoryName.equals(ROOT_DIRECTORY) ? root : root.resolve(directoryName);
+  }
+
+  @Override
+  public void setStorageRole(@Nullable String role) {
+    process.setStorageRole(role);
+  }
+
+  @Override
+  public long getTimeMillis() {
+    return process.getTimeMillis();
+  }
+
+  @Override
+  public long getWallClockOffsetMillis() {
+    return process.getWallClockOffsetMillis();
+  }
+
+  @Override
+  public Random getRandom() {
+    return process.getRandom();
+  }
+
+  @Override
+  public TaskExecutor getProtocolExecutor() {
+    return process.getScheduler().getProtocolExecutor();
+  }
+
+  @Override
+  public TaskExecutor createBackgroundExecutor(String name) {
+    return process.createBackgroundExecutor(name);
+  }
+
+  @Override
+  public void sendMessage(int receiver, Object payload, Message message) {
+    if (isAlive()) {
+      process.chargeEvent();
+      host.sendMessage(receiver, payload, message, process.getScheduler().getTaskTimeMicros());
+    }
+  }
+
+  @Override
+  public KeyValueStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  @Override
+  public NodeObserver getObserver() {
+    return this;
+  }
+
+  @Override
+  public void reportRequest(String name, CompletionStage<?> outcome) {
+    process.getPendingRequests().addRequest(name, outcome);
+  }
+
+  @Override
+  public void reportVoterChange(long voters) {
+    recordEvent(new Event.VoterChangeAcknowledged(new Configuration(voters, 0, 0)));
+  }
+
+  @Override
+  public void reportQuorumEligibility(boolean eligible) {
+    quorumEligible = eligible;
+  }
+
+  @Override
+  public void reportClaim(Event.Claim claim) {
+    recordEvent(claim);
+  }
+
+  @Override
+  public void reportRecovered(RecoveredState state) {
+    process.getExceptions().clearCaught();
+    recordEvent(new Event.Recovered(state));
+  }
+
+  @Override
+  public void reportFailure(Throwable cause) {
+    process.reportFailure(cause);
+  }
+}

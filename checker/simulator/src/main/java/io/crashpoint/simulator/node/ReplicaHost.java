@@ -1,0 +1,18 @@
+package io.crashpoint.simulator.node;
+
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+
+/**
+ * Connects a {@link Replica} to its consensus group, or to nothing in a probe. No method is called
+ * after the replica's incarnation ended.
+ */
+public interface ReplicaHost {
+  void recordEvent(Event event);
+
+  /** Sends a message that leaves at {@code departureMicros}. */
+  default void sendMessage(int receiver, Object payload, Message message, long departureMicros) {}
+
+  /** Sees the state of the target's workload after an operation. */
+  default void observeWorkload(WorkloadDriver.Observation observation) {}
+}

@@ -1,0 +1,58 @@
+package io.crashpoint.simulator.recording;
+
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The trace of one consensus group, and the model that judges it. It has the events of the group's
+ * replicas and of the processes that hold them, so it is a complete trace by itself.
+ */
+public final class GroupTrace {
+  /** A part of the simulator that reacts to events. */
+  public interface EventObserver {
+    void observeEvent(int node, Event event);
+  }
+
+  private final int groupId;
+  private final TraceValidator validator;
+  private final List<EventObserver> observers = new ArrayList<>();
+  private final long[] nextSequences = new long[NodeSet.MAX_NODE_COUNT];
+
+  GroupTrace(int groupId, TraceValidator validator) {
+    this.groupId = groupId;
+    this.validator = validator;
+  }
+
+  /** Passes {@code event} to the model, and returns its sequence number in this trace. */
+  long validateEvent(int node, int incarnation, Event event) {
+    long sequence = event instanceof Event.Started ? 0 : nextSequences[node];
+    nextSequences[node] = sequence + 1;
+    validator.accept(node, incarnation, sequence, event);
+    return sequence;
+  }
+
+  void notifyObservers(int node, Event event) {
+    for (int index = 0; index < observers.size(); index++) {
+      observers.get(index).observeEvent(node, event);
+    }
+  }
+
+  public void addObserver(EventObserver observer) {
+    observers.add(observer);
+  }
+
+  public void removeObserver(EventObserver observer) {
+    observers.remove(observer);
+  }
+
+  public int getGroupId() {
+    return groupId;
+  }
+
+  public TraceValidator getValidator() {
+    return validator;
+  }
+}

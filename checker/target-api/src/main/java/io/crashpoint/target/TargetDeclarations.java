@@ -1,0 +1,137 @@
+package io.crashpoint.target;
+
+import io.crashpoint.target.internal.DefaultFileRole;
+import io.crashpoint.target.internal.LibraryConstants;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a {@link Target} may declare about its library. Each default promises nothing, so a
+ * campaign uses a feature, injects a fault or checks a promise only once it is declared.
+ */
+public interface TargetDeclarations {
+  // What the library supports and survives
+
+  /** Returns what the library supports beyond writes, restarts and snapshots. */
+  default Set<Capability> getCapabilities() {
+    return Set.of();
+  }
+
+  /**
+   * Returns the disk models under which the library claims to be correct: process, linux, portable
+   * or torn.
+   */
+  default List<String> getDiskModels() {
+    return List.of("process", "linux");
+  }
+
+  /** Returns the sizes up to which generated scenarios test the library. */
+  default SizeLimits getSizeLimits() {
+    return SizeLimits.UNDECLARED;
+  }
+
+  // Library settings
+
+  /**
+   * Returns each library setting with the values that a campaign chooses from. The first value is
+   * the default.
+   */
+  default SortedMap<String, List<String>> getSettingChoices() {
+    return new TreeMap<>();
+  }
+
+  /**
+   * Returns the type of each library setting. A value outside its type is a usage error. A setting
+   * without a type is a boolean if its choices are all true or false; any other gets the text of
+   * the configuration file.
+   */
+  default Map<String, SettingType> getSettingTypes() {
+    return Map.of();
+  }
+
+  /**
+   * Returns the settings that may differ between nodes and change between starts: names of library
+   * settings, {@code snapshot.chunk_bytes} and {@code snapshot.interval}.
+   */
+  default Set<String> getChangeableSettings() {
+    return Set.of();
+  }
+
+  /**
+   * Returns the values that library settings need for {@link Capability#PROGRESS_UNDER_LOAD}, such
+   * as a catch-up timeout that outlasts a slow transfer. Generated runs under load use them.
+   */
+  default Map<String, String> getLoadSettings() {
+    return Map.of();
+  }
+
+  // Promises that depend on settings or files; each turns on a check
+
+  /**
+   * Returns whether, if all nodes have such {@code settings}, a node that loses only some of its
+   * links leaves the majority undisturbed. That takes pre-vote, and a leader that steps down
+   * without a quorum. Otherwise {@link Capability#PROGRESS_WITH_MAJORITY} is checked with the
+   * minority isolated.
+   */
+  default boolean toleratesPartialPartitions(NodeSettings settings) {
+    return false;
+  }
+
+  /**
+   * Returns whether a leader with such {@code settings} completes each reported request within 100
+   * election timeouts, even one that needs an unreachable node.
+   */
+  default boolean hasRequestTimeouts(NodeSettings settings) {
+    return false;
+  }
+
+  /**
+   * Returns the log's retention under {@code settings}, which enables the rule against resource
+   * leaks; null if the library bounds its files by age or total size instead.
+   */
+  default @Nullable LogRetention getLogRetention(NodeSettings settings) {
+    return null;
+  }
+
+  /**
+   * Returns whether a recovery deletes obsolete files before it writes to {@code path}, so that
+   * they cannot make that write fail on a full disk.
+   */
+  default boolean freesSpaceBeforeWriting(String path) {
+    return false;
+  }
+
+  // What the checker cannot know of the library's formats
+
+  /**
+   * Returns the role of the file or directory at {@code path}, relative to the data directory.
+   * Files of one role are interchangeable to the explorer, so a role holds no index, term or random
+   * name. Finding ids depend on roles, so a random part that remains defeats mutes and baselines.
+   * The default replaces each UUID with "ID" and each run of digits with "N".
+   */
+  default String getFileRole(String path) {
+    return DefaultFileRole.computeRole(path);
+  }
+
+  /**
+   * Returns the library's wire format, or null if it has none. Without it, nodes of two builds
+   * never run together.
+   */
+  default @Nullable PayloadCodec getPayloadCodec() {
+    return null;
+  }
+
+  /**
+   * Returns the sizes and counts at which the library may change its behaviour, besides its
+   * settings. The default is the constants in the library's bytecode.
+   */
+  default List<Long> listSizeBoundaries() {
+    return getClass().getClassLoader() instanceof LibraryConstants constants
+        ? constants.listConstants()
+        : List.of();
+  }
+}
