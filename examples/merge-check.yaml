@@ -1,14 +1,17 @@
-# A merge gate. The seed and the run count are fixed, so one build always gives one result.
+# A merge gate for any target. The seed and the run count are fixed, so one build always gives one result.
 version: 1
 seed: 1
 runs: 50000
 
 include: retained-voter.yaml
-saved_findings: saved-findings # Copy a fixed bug's findings/ID.yaml here, to keep it fixed.
+
+# Copy a fixed bug's findings/ID.yaml to this directory, to keep it fixed.
+# saved_findings: saved-findings
 
 require:
-  canary: ack-before-log-sync
-  situations: {all: 0.01%, install-keeps-suffix: 0} # This library skips a snapshot that its log contains.
+  # A build of your library with a known bug, which the campaign must catch.
+  # canary: library-without-sync.jar
+  situations: {crash-of-leader: 1%, crash-in-recovery: 0.01%, log-truncated: 0.01%, install: 0.01%}
 
 profiles:
   - {name: small, weight: 199}

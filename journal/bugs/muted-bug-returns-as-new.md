@@ -1,6 +1,6 @@
 # A muted bug returns under another signature
 
-- State: open
+- State: limit
 - Found by: a benchmark
 - Test: `SignatureIT.oneBugHasOneSignature`
 
@@ -15,6 +15,9 @@ class.
 
 ## Fix
 
-None; the test is expected to fail. A coarser signature [hides a second bug](mute-hides-second-bug.md) more often, which is the
+None can exist. Two bugs can produce the same run, and one bug can produce different runs, so no function of a run identifies a bug.
+A mute therefore gives exit status 4, never a pass. Only a build with the fix can pass. The test shows the limit as an expected failure.
+
+A coarser signature [hides a second bug](mute-hides-second-bug.md) more often, which is the
 worse error, and any change invalidates stored mutes. That includes dropping the numbers of anonymous classes. A `*` in the mute
 covers these cases.

@@ -1,8 +1,9 @@
 # A stored finding whose timing changed replays as a pass
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`
+- Test: `ReplayIT.recordedRunOfAnotherReleaseIsNoPass`, `BaselineIT.findingOfAnEarlierReleaseIsFixedOnlyOnceItsFileIsConfirmed`,
+  `.ci/previous-release`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`
 
 ## Symptom
 
@@ -15,7 +16,20 @@ all its steps complete.
 
 ## Fix
 
-In part. A run that misses a fault was already inconclusive. So is now a finding that does not recur on the build that it names.
+A recorded run now names its `simulation_version`. A pass of a recording of another version is inconclusive in `replay`, `check` and the JUnit
+extension, `not-reproduced` in a rerun, and a skip in `--bisect` (`RecordingCheck`). Two things changed since that recording, the simulation and
+perhaps the library, so the pass cannot be credited to either. A violation still counts, so every stored finding still opens and replays.
+
+The S2 file has no `finding` header. It is recognized as a recording because it pins `scenario_seed` and spells out settings that only
+`ScenarioWriter` lists at their defaults. A hand-written scenario is no recording, and keeps its verdict. Treating every file with
+`scenario_seed` as a recording was rejected, because scripts use that key too.
+
+The cost: after an upgrade, each saved finding of a fixed bug must be confirmed once on a build with the bug. The check for a truncated file of
+0.2.0 was deleted, since no such file is `fixed` unconfirmed.
+
+## Earlier attempts
+
+A run that misses a fault was already inconclusive. So is now a finding that does not recur on the build that it names.
 `replay` and the JUnit extension also try other timings of a finding file that passes, and report the run that has its signature
 (`BaselineIT.movedBugIsOngoingAndUnreachedCrashPointIsNotFixed`). A first version answered "inconclusive", although it had the violation.
 That remains the answer for a file without a signature, whose rule another bug may break

@@ -6,6 +6,7 @@ import io.crashpoint.campaign.DiskExport;
 import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.finding.BisectCheck;
 import io.crashpoint.campaign.finding.FindingRerun;
+import io.crashpoint.campaign.finding.RecordingCheck;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.campaign.library.SavedBuilds;
@@ -193,13 +194,14 @@ final class ReplayCommand implements Callable<Integer> {
             .getErr()
             .println(
                 "note: this was recorded with another build of the target, so the trace may differ"
-                    + buildHint);
+                    + (config.finding().isEmpty()
+                        ? ", and a pass tests no finding; replay the finding's file for that"
+                        : buildHint));
       }
       long chunkCount = scenario.settings().getSnapshotChunkCount();
       scenario = resizeSnapshots(scenario, build);
       String inconclusiveReason =
-          checkFidelity(
-              config, build, isFile, chunkCount, scenario.settings().getSnapshotChunkCount());
+          checkChunkCount(config, chunkCount, scenario.settings().getSnapshotChunkCount());
       if (printScenario) {
         writeScenario(config, scenario);
         return StandardOutput.checkWrites(ExitStatus.PASS);
@@ -255,9 +257,15 @@ final class ReplayCommand implements Callable<Integer> {
 
   private FindingRerun.@Nullable Recurrence findRecurrence(
       Build build, CampaignConfig config, Evidence evidence) {
-    return snapshotBytes == null && evidence.outcome().verdict() == Verdict.PASS
-        ? FindingRerun.findRecurrence(build, config).orElse(null)
-        : null;
+    if (evidence.outcome().verdict() != Verdict.PASS) {
+      return null;
+    }
+    // With other snapshots, a finding may rightly not recur on its own build.
+    return (snapshotBytes == null
+            ? FindingRerun.findRecurrence(build, config)
+            : RecordingCheck.checkVersion(config)
+                .map(shortfall -> new FindingRerun.Recurrence(shortfall, null)))
+        .orElse(null);
   }
 
   private Scenario resizeSnapshots(Scenario scenario, Build build) {
@@ -277,12 +285,8 @@ final class ReplayCommand implements Callable<Integer> {
    * Returns why a run without a violation says nothing about the finding of {@code config}, or
    * null.
    */
-  private @Nullable String checkFidelity(
-      CampaignConfig config,
-      Build build,
-      boolean isFile,
-      long recordedChunkCount,
-      long chunkCount) {
+  private @Nullable String checkChunkCount(
+      CampaignConfig config, long recordedChunkCount, long chunkCount) {
     if (chunkCount > recordedChunkCount) {
       String change =
           "the largest chunk size raises the chunks of a snapshot from %s to %s"
@@ -290,9 +294,7 @@ final class ReplayCommand implements Callable<Integer> {
       specification.commandLine().getErr().println("note: " + change);
       return config.finding().isEmpty() ? null : change;
     }
-    return snapshotBytes == null && isFile
-        ? FindingRerun.checkOwnBuild(build, config).orElse(null)
-        : null;
+    return null;
   }
 
   private Build loadBuild(CampaignConfig config, String buildHint) {

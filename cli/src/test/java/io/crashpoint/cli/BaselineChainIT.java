@@ -123,7 +123,9 @@ class BaselineChainIT {
     // As after a partial fix, the scenario of the finding passes on this build.
     Files.writeString(
         finding.file(),
-        "scenario_seed: 1\nsteps: [{elect: A}]\nfinding: {id: %s}\n".formatted(finding.getId()));
+        Launcher.CURRENT_VERSION
+            + "scenario_seed: 1\nsteps: [{elect: A}]\nfinding: {id: %s}\n"
+                .formatted(finding.getId()));
 
     CampaignReport report = runCampaign(LOG_CRASH, false, failedType::isInstance);
 

@@ -24,7 +24,8 @@ class BaselineIT {
   private static final String IDLE = "runs: 1\nsteps: [{write: 1}]\nstrategy: random\n";
 
   private static final String CRASH =
-      """
+      Launcher.CURRENT_VERSION
+          + """
       finding: {id: %s}
       scenario_seed: 1
       steps: [{elect: A}, {write: 4}]
@@ -65,7 +66,8 @@ class BaselineIT {
     Launcher launcher = new Launcher(directory);
     launcher.writeFile(
         "stall.yaml",
-        """
+        Launcher.CURRENT_VERSION
+            + """
         finding: {id: stall, rule: no-progress}
         scenario_seed: 1
         network: {bandwidth: 30KB}
@@ -73,7 +75,7 @@ class BaselineIT {
         library: {catch_up_election_timeouts: 10}
         steps: [{elect: A}, {write: 5}, {snapshot: all}, {settle_under_load: [A, B, D]}]
         """
-            .formatted(snapshotSize));
+                .formatted(snapshotSize));
     launcher.writeFile("idle.yaml", IDLE + "saved_findings: [stall.yaml]");
 
     launcher.runCommand("replay", "stall.yaml").assertStatus(3);
@@ -284,21 +286,24 @@ class BaselineIT {
   }
 
   @Test
-  void findingOfRelease020IsFixedOnlyIfItsFileIsWhole() throws IOException {
+  void findingOfAnEarlierReleaseIsFixedOnlyOnceItsFileIsConfirmed() throws IOException {
     Launcher launcher = new Launcher(directory);
     String text =
         Files.readString(Launcher.ROOT.resolve("cli/src/test/resources/finding-0.2.0.yaml"));
     Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: old.yaml");
 
     launcher.writeFile("old.yaml", text);
-    launcher.runCommand("check", config, "--output", "whole").assertStatus(0);
-    launcher.writeFile("old.yaml", text.substring(0, text.indexOf("addressed_faults:")));
-    launcher.runCommand("check", config, "--output", "cut").assertStatus(3);
+    assertThat(launcher.runCommand("check", config, "--output", "old").assertStatus(3).output())
+        .contains("another release recorded this run", Launcher.CURRENT_VERSION.strip());
+    launcher.runCommand("replay", "old.yaml", "--bisect").assertStatus(125);
+    launcher.runCommand("replay", "old.yaml", "--snapshot-bytes", "3KB").assertStatus(3);
+    launcher.writeFile("old.yaml", Launcher.CURRENT_VERSION + text);
+    launcher.runCommand("check", config, "--output", "confirmed").assertStatus(0);
 
-    assertThat(readStatuses(launcher, "whole", "earlier_findings").values())
-        .containsExactly("fixed");
-    assertThat(readStatuses(launcher, "cut", "earlier_findings").values())
+    assertThat(readStatuses(launcher, "old", "earlier_findings").values())
         .containsExactly("not-reproduced");
+    assertThat(readStatuses(launcher, "confirmed", "earlier_findings").values())
+        .containsExactly("fixed");
   }
 
   private static Map<String, String> readStatuses(

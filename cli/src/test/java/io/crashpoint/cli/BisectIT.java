@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BisectIT {
-  private static final String HEADER = "finding: {rule: durable-entry-lost}\nscenario_seed: 1\n";
+  private static final String HEADER =
+      Launcher.CURRENT_VERSION + "finding: {rule: durable-entry-lost}\nscenario_seed: 1\n";
 
   @TempDir Path directory;
 

@@ -169,6 +169,7 @@ class CheckedInputsIT {
     launcher.writeFile(
         "saved.yaml",
         BaselineChainIT.LOG_CRASH
+            + Launcher.CURRENT_VERSION
             + "finding: {id: saved}\ntarget: io.crashpoint.targets.raft.RaftTarget");
     launcher.writeFile("gate.yaml", BaselineChainIT.IDLE + "saved_findings: saved.yaml");
 

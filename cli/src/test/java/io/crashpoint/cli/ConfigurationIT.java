@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Settings at and past their limits are valid or an error, and never a violation. */
 class ConfigurationIT {
   private static final String SCRIPT = "runs: 2\nstrategy: random\nsteps: [{write: 3}]\n";
-  private static final Path SAVED_FINDINGS = Launcher.ROOT.resolve("examples/saved-findings");
 
   @TempDir Path directory;
 
@@ -84,7 +83,7 @@ class ConfigurationIT {
   @Test
   void findingFileOfTheFirstReleaseReplaysButItsSeedIsRefused() throws IOException {
     Launcher launcher = new Launcher(directory);
-    Path file = SAVED_FINDINGS.resolve("cannot-restart-0032f0.yaml");
+    Path file = Launcher.ROOT.resolve("cli/src/test/resources/finding-0.1.0.yaml");
     Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
     JsonNode result =
         launcher
@@ -92,7 +91,7 @@ class ConfigurationIT {
             .assertStatus(1)
             .parseOutput();
     assertThat(result.findValue("rule").asText()).isEqualTo("cannot-restart");
-    launcher.runCommand("replay", file).assertStatus(0);
+    launcher.runCommand("replay", file).assertStatus(3);
     String seed = ConfigReader.read(file).finding().get("seed");
     assertThat(launcher.runCommand("replay", seed).assertStatus(2).errors())
         .contains("version 1 of the scenario generator");

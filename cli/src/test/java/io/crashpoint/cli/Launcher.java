@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.scenario.seed.SeedToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,10 @@ import java.util.stream.Stream;
 record Launcher(Path directory, Map<String, String> environment) {
   static final Path ROOT = Path.of(System.getProperty("crashpoint.root"));
   static final Path DECIDING_CASE = ROOT.resolve("examples/retained-voter.yaml");
+
+  /** The line that marks a finding file as recorded by this release. */
+  static final String CURRENT_VERSION = "simulation_version: " + SeedToken.VERSION + "\n";
+
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Map<List<String>, Path> MUTANT_JARS = new ConcurrentHashMap<>();
 

@@ -154,7 +154,8 @@ class ReplayIT {
     Path file =
         launcher.writeFile(
             "one-chunk.yaml",
-            "finding: {id: a}\nsnapshot: {bytes: 1KB, chunk_bytes: 4KB}\nsteps: [settle]");
+            Launcher.CURRENT_VERSION
+                + "finding: {id: a}\nsnapshot: {bytes: 1KB, chunk_bytes: 4KB}\nsteps: [settle]");
 
     launcher.runCommand("replay", file, "--snapshot-bytes", "8MB").assertStatus(0);
     assertThat(
@@ -170,7 +171,8 @@ class ReplayIT {
     Path file =
         launcher.writeFile(
             "retimed.yaml",
-            """
+            Launcher.CURRENT_VERSION
+                + """
  finding: {id: durable-entry-lost-000001, rule: durable-entry-lost}
  scenario_seed: 1
  steps: [{elect: A}, {write: 4}]
@@ -180,6 +182,22 @@ class ReplayIT {
     assertThat(launcher.runCommand("replay", file, "--library", mutant).assertStatus(3).output())
         .contains("a neighbouring crash point breaks its rule");
     launcher.runCommand("replay", file).assertStatus(0);
+  }
+
+  /** Release 0.2.0 shipped such a file, which has no header, as a finding. */
+  @Test
+  void recordedRunOfAnotherReleaseIsNoPass() throws IOException {
+    launcher.writeFile("script.yaml", "scenario_seed: 1\nsteps: [{write: 1}]");
+    launcher.runCommand("replay", "script.yaml").assertStatus(0);
+    String recording =
+        launcher.runCommand("replay", "script.yaml", "--print-scenario").assertStatus(0).output();
+    launcher.runCommand("replay", launcher.writeFile("current.yaml", recording)).assertStatus(0);
+
+    Path earlier =
+        launcher.writeFile("earlier.yaml", recording.replace(Launcher.CURRENT_VERSION, ""));
+
+    assertThat(launcher.runCommand("replay", earlier).assertStatus(3).output())
+        .startsWith("inconclusive: the finding did not recur, but another release recorded");
   }
 
   private static Path getFindingFile() {

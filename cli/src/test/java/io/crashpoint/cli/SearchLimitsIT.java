@@ -126,7 +126,7 @@ class SearchLimitsIT {
 
     assertThat(probeSeeds)
         .hasSizeGreaterThan(10)
-        .allMatch(seed -> SeedToken.countFaults(seed) > 0, "has a crash");
+        .allMatch(seed -> !SeedToken.parse(seed).schedule().faults().isEmpty(), "has a crash");
   }
 
   @Test

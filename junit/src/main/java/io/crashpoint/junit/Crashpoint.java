@@ -139,9 +139,7 @@ public final class Crashpoint implements AutoCloseable {
       throw new IllegalArgumentException(
           file + " holds a campaign, not one scenario; use checkCampaign");
     }
-    RunOutcome ownOutcome = checkScenario(build.createScenario(config), file);
-    RunOutcome outcome =
-        FindingRerun.checkOwnBuild(build, config).map(ownOutcome::rejectPass).orElse(ownOutcome);
+    RunOutcome outcome = checkScenario(build.createScenario(config), file);
     if (outcome.verdict() != Verdict.PASS) {
       throw new IllegalStateException(file + " is undecided: " + outcome.message());
     }

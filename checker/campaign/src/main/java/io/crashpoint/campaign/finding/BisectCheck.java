@@ -122,7 +122,7 @@ public final class BisectCheck {
     if (stall != null && rule.equals(Rule.NO_PROGRESS.getId())) {
       return new Result(Answer.SKIP, stall);
     }
-    String reason = FindingRerun.checkOwnBuild(build, finding).orElse(null);
+    String reason = RecordingCheck.findShortfall(build.id(), finding).orElse(null);
     if (reason != null) {
       return new Result(Answer.SKIP, reason);
     }

@@ -12,9 +12,7 @@ import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.triage.attribution.Attributor;
@@ -24,7 +22,6 @@ import io.crashpoint.triage.finding.FindingId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +47,9 @@ public final class FindingRerun {
   public record Result(EarlierFinding earlier, List<FindingGroup> groups, List<Check> checks) {}
 
   /**
-   * A violation with another timing than that of a finding's file.
+   * Why the pass of a finding file's own run does not stand.
    *
-   * @param scenario the run with the finding's signature; null if the file has no signature, so
-   *     that only the rule is known to be the same, or if the run has an undecided stall
+   * @param scenario the run with the finding's signature; null if no run is known to have it
    */
   public record Recurrence(String description, @Nullable Scenario scenario) {}
 
@@ -117,29 +113,24 @@ public final class FindingRerun {
     }
   }
 
-  /** Returns why a pass of {@code config} is no fix, if it is a finding of this very build. */
-  public static Optional<String> checkOwnBuild(Build build, CampaignConfig config) {
-    return build.id().equals(config.finding().get("build"))
-        ? Optional.of(
-            "the finding did not recur on the build on which it was found, so its file is edited or of another release, or a -D option is missing")
-        : Optional.empty();
-  }
-
   /**
    * For a {@code config} whose own scenario passes, returns a run with another timing that shows
-   * its finding. Returns nothing if there is none, or if {@code config} is no finding.
+   * its finding, or else why that pass is no fix. Returns nothing if the pass stands.
    */
   public static Optional<Recurrence> findRecurrence(Build build, CampaignConfig config) {
-    String id = config.finding().get("id");
-    if (id == null) {
-      return Optional.empty();
-    }
-    FindingRerun rerun =
-        new FindingRerun(build, new FindingFile(id, id, id, config.text(), /* saved= */ true));
-    return rerun
-        .searchOtherTimings()
-        .map(rerun::createRecurrence)
-        .or(rerun::findUndecidedRecurrence);
+    return Optional.ofNullable(config.finding().get("id"))
+        .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
+        .map(file -> new FindingRerun(build, file))
+        .flatMap(
+            rerun ->
+                rerun
+                    .searchOtherTimings()
+                    .map(rerun::createRecurrence)
+                    .or(rerun::findUndecidedRecurrence))
+        .or(
+            () ->
+                RecordingCheck.findShortfall(build.id(), config)
+                    .map(shortfall -> new Recurrence(shortfall, null)));
   }
 
   private Optional<Recurrence> findUndecidedRecurrence() {
@@ -231,14 +222,9 @@ public final class FindingRerun {
       return earlier.withStatus(
           FindingStatus.NOT_REPRODUCED, "with another timing " + undecidedStall);
     }
-    if (isTruncated()) {
-      return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED, "its file lacks faults or steps that its seed has");
-    }
-    if (build.id().equals(header.get("build"))) {
-      return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED,
-          "its scenario passes on the build on which it was found, so the file is incomplete, edited or of another release");
+    String shortfall = RecordingCheck.findShortfall(build.id(), file.parseConfig()).orElse(null);
+    if (shortfall != null) {
+      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, shortfall);
     }
     return earlier.withStatus(
         FindingStatus.FIXED,
@@ -256,17 +242,6 @@ public final class FindingRerun {
         ? groups.containsKey(file.id())
         : groups.values().stream()
             .anyMatch(group -> group.violation().rule().getId().equals(header.get("rule")));
-  }
-
-  /** The file of an earlier release has no end marker, but its last step settles. */
-  private boolean isTruncated() {
-    String seed = header.get("seed");
-    List<Step> steps = Objects.requireNonNull(recorded.getConfig().profiles().get(0).steps());
-    return seed != null
-        && !header.containsKey("signature")
-        && (steps.isEmpty()
-            || !(steps.get(steps.size() - 1) instanceof Step.Settle)
-            || SeedToken.countFaults(seed) > recorded.getSchedule().faults().size());
   }
 
   private RunOutcome runSchedule(Schedule schedule) {

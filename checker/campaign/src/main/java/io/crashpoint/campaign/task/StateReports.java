@@ -1,7 +1,7 @@
 package io.crashpoint.campaign.task;
 
 import io.crashpoint.campaign.CampaignInputs;
-import io.crashpoint.campaign.finding.FindingRerun;
+import io.crashpoint.campaign.finding.RecordingCheck;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.feedback.UncoveredSites;
@@ -87,7 +87,7 @@ public final class StateReports {
     }
     for (int index = 0; index < state.listSearches().size(); index++) {
       if (state.listSearches().get(index).getTotals().getVerdict() == Verdict.PASS) {
-        FindingRerun.checkOwnBuild(build, inputs.getSearchConfig(index))
+        RecordingCheck.findShortfall(build.id(), inputs.getSearchConfig(index))
             .ifPresent(reason -> checks.add(new Check("finding", Verdict.INCONCLUSIVE, reason)));
       }
     }

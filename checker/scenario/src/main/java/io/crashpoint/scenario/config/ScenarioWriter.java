@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
@@ -32,6 +33,7 @@ public final class ScenarioWriter {
   public static String formatScenario(
       String target, Scenario scenario, SortedMap<String, String> finding) {
     StringBuilder text = new StringBuilder("version: " + CampaignConfig.FORMAT_VERSION + "\n");
+    text.append(Option.SIMULATION_VERSION.getKey() + ": " + SeedToken.VERSION + "\n");
     appendSection(text, "finding", finding, ScenarioWriter::quoteText);
     text.append("target: ")
         .append(quoteText(target))

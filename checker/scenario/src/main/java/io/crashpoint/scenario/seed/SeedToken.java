@@ -36,7 +36,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
    * The version of the scenario generator and of this format. A change to the scenario that a
    * schedule expands to, or to the order of an enum that a seed holds, needs a new version.
    */
-  static final int VERSION = 5;
+  public static final int VERSION = 5;
 
   private static final String PREFIX = "s" + VERSION;
   private static final int ENLARGED_FLAG = 1;
@@ -137,18 +137,6 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
       throw createDamageError(text);
     }
     throw createDamageError(text);
-  }
-
-  /**
-   * Returns the number of faults in {@code text}, also for version 2, which has the same fields; or
-   * 0 if it cannot be read.
-   */
-  public static int countFaults(String text) {
-    try {
-      return parse(text.replaceFirst("^s2", PREFIX)).schedule().faults().size();
-    } catch (ConfigException exception) {
-      return 0;
-    }
   }
 
   private static ConfigException createDamageError(String text) {

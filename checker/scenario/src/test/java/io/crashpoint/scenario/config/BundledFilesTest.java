@@ -14,8 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class BundledFilesTest {
   static List<Path> listScenarioFiles() throws IOException {
     List<Path> files = new ArrayList<>();
-    for (String name :
-        List.of("examples/findings", "examples/saved-findings", "mutants/scenarios")) {
+    for (String name : List.of("examples/findings", "mutants/scenarios")) {
       try (Stream<Path> entries =
           Files.list(Path.of(System.getProperty("crashpoint.root"), name))) {
         entries.filter(file -> file.toString().endsWith(".yaml")).sorted().forEach(files::add);
