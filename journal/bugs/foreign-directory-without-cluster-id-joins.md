@@ -1,8 +1,8 @@
 # The upgrade to 0.4.0 accepts another cluster's node directory
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `known-bugs/foreign-directory-without-cluster-id-joins/repro`
+- Test: `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted`
 
 ## Symptom
 
@@ -15,7 +15,5 @@ Nothing in such a directory names its cluster, and the directories of earlier re
 
 ## Fix
 
-Restored directories are [quarantined](foreign-backup-without-cluster-id-joins.md). That cannot extend to an upgrade, in which no node has an id.
-
-The peers cannot decide it either. They remember one storage id of the node, and its own directory has another if it restarted while they were down.
-Indexes and terms can match. States can be compared only at the same index, which a peer that has compacted its log may no longer have.
+The library stores the cluster id, and the server refuses a directory that names none. The upgrade from a release before 0.4.0 has
+an explicit step, `cluster adopt`. Nothing in such a directory names its cluster, so adopting a wrong one cannot be detected.

@@ -1,8 +1,8 @@
 # A former only voter that the newest backup lists as a learner leads alone
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.formerOnlyVoterWaitsForNewestBackupThatListsItAsLearner`
+- Test: `BackupTest.exportTakesTheNewestLogAndChangesNothing`
 
 ## Symptom
 
@@ -14,5 +14,5 @@ A trusted node announces its log only to its voters.
 
 ## Fix
 
-None was tried. The announcement is a pre-vote, so sending it to learners would let an untrusted learner with a longer log refuse it and campaign.
-That learner could then block the restore, or bring back the history that it abandons. A fix needs an announcement that learners do not answer.
+The trusted start is deleted. Running nodes no longer elect a backup: an export chooses the newest history offline, and a
+[restore creates a new cluster](../restore.md).

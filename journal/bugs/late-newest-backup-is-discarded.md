@@ -1,8 +1,8 @@
 # A full restore discards the newest backup if that starts after the election
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/late-newest-backup-is-discarded/repro`
+- Test: `BackupTest.exportTakesTheNewestLogAndChangesNothing`
 
 ## Symptom
 
@@ -15,9 +15,5 @@ A and B are a trusted majority of the voters in their backups. No running node h
 
 ## Fix
 
-None exists while a trusted majority may serve. Until C starts, A and B see exactly what they see if C is destroyed, and then they must serve.
-Once they have acknowledged a write, either history lacks one. A longer wait only moves the limit.
-Waiting for all known voters would defeat the option, and still miss a voter that was added after the older backups.
-
-The [earlier fix](full-restore-discards-newest-backup.md) covers a newest backup that is running, so the manual says to start it first.
-The same argument holds if that node is paused or cut off during the election.
+The trusted start is deleted. Running nodes no longer elect a backup: an export chooses the newest history offline, and a
+[restore creates a new cluster](../restore.md).

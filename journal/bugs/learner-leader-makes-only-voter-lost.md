@@ -1,8 +1,8 @@
 # A trusted learner makes its restarted only voter lost
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.onlyVoterServesAfterRestartBesideTrustedLearner`
+- Test: `BackupTest.exportTakesTheNewestLogAndChangesNothing`
 
 ## Symptom
 
@@ -14,5 +14,5 @@ The learner leads, and sends a configuration of one voter that this unconfirmed 
 
 ## Fix
 
-None was tried. The rule keeps an old copy of a former only voter from leading alone, and the disk does not record the trust that would exempt this node.
-The fix that [lets the learner lead](only-voter-ignores-newest-backup-of-learner.md) causes this outage. It stays, because the same steps lost writes without it.
+The trusted start is deleted. Running nodes no longer elect a backup: an export chooses the newest history offline, and a
+[restore creates a new cluster](../restore.md).

@@ -1,8 +1,8 @@
 # A plain start of a learner during a full restore discards its newer backup
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `RestoredMajorityTest.newestRunningBackupWinsAfterRestartOfItsLearner`
+- Test: `BackupTest.exportTakesTheNewestLogAndChangesNothing`
 
 ## Symptom
 
@@ -15,5 +15,5 @@ A learner campaigns and announces its log only in the process that was started a
 
 ## Fix
 
-None was tried. The disk does not record the trust: a learner that only heard the restore's term from a peer stores the same term.
-If both campaigned, an untrusted learner could lead a group of one voter, which is unsafe. A fix needs a new field in the stored state.
+The trusted start is deleted. Running nodes no longer elect a backup: an export chooses the newest history offline, and a
+[restore creates a new cluster](../restore.md).

@@ -1,8 +1,8 @@
 # A majority that is restored from backups of two histories never serves
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `AbandonedBranchTest.majorityFromTwoBranchesServes`
+- Test: `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne`
 
 ## Symptom
 
@@ -15,9 +15,5 @@ C elects A, and stops at A's first entry that conflicts with its committed histo
 
 ## Fix
 
-The manual now says to repeat the restore with a backup of C that is not abandoned. Without one for a majority, the cluster cannot be restored.
-
-Two changes to the code were considered, and not tried:
-
-- C could discard its committed history. If a [wrong clock](fast-clock-disables-restore-order.md) ranked the histories, that deletes the current one without an error.
-- A trusted start could accept an empty directory. Two empty nodes could then elect each other, and serve an empty store.
+The trusted start and its terms from the wall clock are deleted. Each [restore creates a new cluster](../restore.md), which refuses
+the directories and messages of every other, so restores need no order.

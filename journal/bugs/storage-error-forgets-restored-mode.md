@@ -1,8 +1,8 @@
 # `--restored` is forgotten after a storage error
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `CopyDetectorTest.keepsRestoredOptionAfterWriteError`
+- Test: `CopyDetectorTest.keepsEvidenceAfterWriteError`
 
 ## Symptom
 
@@ -14,5 +14,5 @@ The start ended before it had saved the option.
 
 ## Fix
 
-None exists for a disk that accepts no write. For the trace's disk, the server could save the option before it starts the recorder. That was not tried.
-The manual says to repeat the option until the node answers.
+The option is deleted: a node is repaired by starting it empty. A detected copy is marked as lost in its hard state before the
+markers are renewed, so a failed write leaves the evidence for the next start.

@@ -1,8 +1,8 @@
 # `--trust-disk` on a volume snapshot loses an acknowledged write
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/trusted-undetected-copy-loses-writes/repro`
+- Test: `BackupTest.exportTakesTheNewestLogAndChangesNothing`
 
 ## Symptom
 
@@ -14,4 +14,5 @@ No running node has the write, or any sign of it.
 
 ## Fix
 
-None exists while the option does. The trusted disks equal those of a history without the write, in which they must serve.
+The trusted start is deleted. Running nodes no longer elect a backup: an export chooses the newest history offline, and a
+[restore creates a new cluster](../restore.md).

@@ -1,8 +1,8 @@
 # `validate` blames the server after an unannounced restore of its storage and its trace
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/volume-snapshot-with-trace-false-alarm/repro`
+- Test: `RestoreIT.volumeSnapshotCausesNoFalseAlarm`
 
 ## Symptom
 
@@ -16,10 +16,6 @@ Both rolled back together, so it recorded the disk as `retained`.
 
 ## Fix
 
-None exists without evidence from outside the volume. The same files result if a crash loses the trace's tail, and a faulty library loses
-the entries that it acknowledged in that tail. That trace must be rejected.
-
-- The library learns of the rollback from its peers, but it learns of its own data loss in the same way.
-- Recording `unknown` at every start would make every real loss inconclusive.
-
-`--restored` prevents the alarm, and so does a `--trace-output` on another volume.
+The recorder claims `retained` only if the trace is on another file system than the storage. Otherwise it records `unknown`.
+No evidence on one volume tells a snapshot of it from a faulty library that lost entries together with the trace's tail.
+The price is that such a real loss is inconclusive there, where it was a violation. It never passes.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +23,7 @@ import picocli.CommandLine.Parameters;
     description = "Creates a cluster's files, to be copied to its machines. Starts nothing.")
 final class ClusterInitCommand implements Callable<Integer> {
   @Mixin private DataOption data = new DataOption();
+  @Mixin private RestoreOption restore = new RestoreOption();
 
   @Option(
       names = "--voters",
@@ -41,6 +43,7 @@ final class ClusterInitCommand implements Callable<Integer> {
     addresses.forEach(address -> nodes.put(NodeNames.formatName(nodes.size()), address));
     return new ClusterConfig(
         ClusterConfig.VERSION,
+        UUID.randomUUID(),
         nodes.keySet().stream().limit(voterCount).toList(),
         nodes,
         ServerSettings.DEFAULTS);
@@ -62,7 +65,8 @@ final class ClusterInitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterDirectory directory = data.getDirectory();
-    directory.createCluster(
+    restore.createCluster(
+        directory,
         createConfig(Objects.requireNonNullElse(voterCount, addresses.size()), addresses));
     System.out.println(
         "Created "

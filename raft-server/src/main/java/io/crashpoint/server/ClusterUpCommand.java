@@ -35,6 +35,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(2);
 
   @Mixin private DataOption data = new DataOption();
+  @Mixin private RestoreOption restore = new RestoreOption();
 
   @Option(
       names = "--voters",
@@ -79,8 +80,12 @@ final class ClusterUpCommand implements Callable<Integer> {
   private ClusterConfig prepareCluster(ClusterDirectory directory) throws IOException {
     if (!Files.exists(directory.getConfigFile())) {
       int count = Objects.requireNonNullElse(voterCount, DEFAULT_VOTER_COUNT);
-      directory.createCluster(
-          ClusterInitCommand.createConfig(count, findAddresses(count + spareCount)));
+      restore.createCluster(
+          directory, ClusterInitCommand.createConfig(count, findAddresses(count + spareCount)));
+    } else if (restore.isPresent()) {
+      throw new IllegalArgumentException(
+          directory.path()
+              + " already holds a cluster. Omit --from to resume that one, or restore into a new --data");
     }
     ClusterConfig config = directory.readConfig();
     // If a port of a resumed cluster is taken, its node reports that.
@@ -105,8 +110,7 @@ final class ClusterUpCommand implements Callable<Integer> {
       for (String address : findAddresses(missingCount)) {
         nodes.put(NodeNames.formatName(++nodeId), address);
       }
-      config =
-          new ClusterConfig(config.version(), config.initialVoters(), nodes, config.settings());
+      config = config.withNodes(nodes);
       directory.writeConfig(config);
     }
     return config;

@@ -2,6 +2,8 @@ package io.crashpoint.server;
 
 import io.crashpoint.launcher.LauncherProcess;
 import io.crashpoint.launcher.StandardOutput;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,8 +23,15 @@ public final class Main {
 
   @Command(
       name = "cluster",
-      description = "Creates, runs and tests a cluster of the key-value service.",
-      subcommands = {ClusterUpCommand.class, ClusterInitCommand.class, ClusterLoadCommand.class})
+      description = "Creates, runs, backs up and tests a cluster of the key-value service.",
+      subcommands = {
+        ClusterUpCommand.class,
+        ClusterInitCommand.class,
+        ClusterBackupCommand.class,
+        ClusterExportCommand.class,
+        ClusterAdoptCommand.class,
+        ClusterLoadCommand.class
+      })
   static final class ClusterCommands {}
 
   private Main() {}
@@ -36,6 +45,13 @@ public final class Main {
       LoggerFactory.getLogger(Main.class).error("crashpoint failed", error);
     }
     System.exit(LauncherProcess.encodeStatus(status));
+  }
+
+  /** The message of a {@link FileSystemException} is only a path, and its class is the cause. */
+  static String describeFailure(IOException failure) {
+    return failure instanceof FileSystemException
+        ? failure.toString()
+        : String.valueOf(failure.getMessage());
   }
 
   static CommandLine createCommandLine() {

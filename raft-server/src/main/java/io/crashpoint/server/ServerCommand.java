@@ -1,12 +1,12 @@
 package io.crashpoint.server;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.launcher.ProcessSupervisor;
-import io.crashpoint.raft.StartMode;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
-import io.crashpoint.server.config.DirectoryQuarantine;
+import io.crashpoint.server.config.ClusterIdentity;
 import io.crashpoint.server.config.MemoryLimits;
 import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.NodeNames;
@@ -21,7 +21,6 @@ import io.crashpoint.server.node.CopyDetector;
 import io.crashpoint.server.node.KeyValueNode;
 import io.crashpoint.server.node.LearnerRemover;
 import io.crashpoint.server.node.TraceRecorder;
-import io.crashpoint.trace.Event;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -32,6 +31,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -70,20 +70,6 @@ final class ServerCommand implements Callable<Integer> {
       description = "The trace directory. Default: trace/ under --data.")
   private @Nullable Path traceDirectory;
 
-  @Option(
-      names = "--restored",
-      description =
-          "The node's directory is an older copy: count it as lost until it has caught up.")
-  private boolean restored;
-
-  @Option(
-      names = "--trust-disk",
-      description =
-          "Count this node in a bare majority at once, to start with fewer voters. Acknowledged"
-              + " writes can be lost if its directory is an older copy, so a detected copy also"
-              + " needs --restored. Use it for one start only.")
-  private boolean diskTrusted;
-
   @Override
   public Integer call() throws IOException {
     ProcessSupervisor.exitWithSupervisor();
@@ -114,23 +100,18 @@ final class ServerCommand implements Callable<Integer> {
       throws IOException {
     AccessToken token = AccessToken.readFile(directory.getTokenFile());
     AccessToken peerKey = AccessToken.readFile(directory.getPeerKeyFile());
-    DirectoryQuarantine quarantine = new DirectoryQuarantine(directory.getNodeDirectory(nodeId));
-    quarantine.quarantineUnidentifiedBackup(restored, diskTrusted);
-    Path nodeDirectory = directory.prepareNodeDirectory(nodeId, peerKey);
-    quarantine.markIdentified();
+    UUID clusterId = ClusterIdentity.getClusterId(config, peerKey);
+    Path nodeDirectory = PrivateDirectories.createDirectory(directory.getNodeDirectory(nodeId));
+    ClusterIdentity.verifyDirectory(nodeDirectory, clusterId);
     CopyDetector copyDetector = new CopyDetector(nodeDirectory);
-    StartMode startMode = copyDetector.chooseStartMode(restored, diskTrusted);
-    if (diskTrusted) {
-      LoggerFactory.getLogger(ServerCommand.class)
-          .warn("--trust-disk turns off the protection against an older copy for this start");
-    }
+    copyDetector.markCopyAsLost();
     TraceRecorder recorder =
         TraceRecorder.startRecorder(
             nodeId,
             config,
             nodeDirectory,
             Objects.requireNonNullElse(traceDirectory, directory.getTraceDirectory()),
-            restored ? Event.DiskOrigin.REPLACED : copyDetector.getDiskOrigin());
+            copyDetector.getDiskOrigin());
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> recorder.flushWithTimeout(EXIT_FLUSH_TIMEOUT)));
     copyDetector.renewMarkers();
@@ -144,14 +125,7 @@ final class ServerCommand implements Callable<Integer> {
         new PeerConnections(nodeId, peerKey, addresses, eventLoops, limits.getMessageQueueBytes());
     KeyValueNode node =
         new KeyValueNode(
-            nodeId,
-            nodeDirectory,
-            startMode,
-            copyDetector,
-            config.settings(),
-            limits,
-            recorder,
-            peers);
+            clusterId, nodeId, nodeDirectory, config.settings(), limits, recorder, peers);
     HttpApi api = new HttpApi(nodeId, node, addresses, peers::findForwardingProofs);
     RequestAuthenticator authenticator = new RequestAuthenticator(token);
     ClientLimits clientLimits = new ClientLimits(limits.getRequestBytes());
@@ -184,7 +158,7 @@ final class ServerCommand implements Callable<Integer> {
         1,
         1,
         TimeUnit.SECONDS);
-    node.reportPortBound();
+
     LoggerFactory.getLogger(ServerCommand.class)
         .info("node {} listens at {}", NodeNames.formatName(nodeId), address.formatUrl());
     return node;

@@ -78,7 +78,8 @@ class ClusterLoadCommandTest {
       new ClusterDirectory(directory)
           .createCluster(
               ClusterInitCommand.createConfig(
-                  1, List.of("127.0.0.1:" + server.getAddress().getPort())));
+                  1, List.of("127.0.0.1:" + server.getAddress().getPort())),
+              null);
       return Main.createCommandLine()
           .execute(
               "cluster",

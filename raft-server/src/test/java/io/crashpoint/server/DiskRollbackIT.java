@@ -2,7 +2,6 @@ package io.crashpoint.server;
 
 import io.crashpoint.server.config.NodeNames;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -16,15 +15,15 @@ class DiskRollbackIT extends RollbackFixture {
 
   @BeforeEach
   void startCluster() throws Exception {
-    startVoters(Collections.nCopies(5, TestCluster.HOME));
+    startVoters(5);
     cluster.waitUntilConfirmed(0, 1, 2, 3, 4);
     leader = cluster.waitForLeader(0);
     followers = IntStream.range(0, 5).filter(nodeId -> nodeId != leader).toArray();
   }
 
-  @ParameterizedTest(name = "announced: {0}")
+  @ParameterizedTest(name = "detectable: {0}")
   @ValueSource(booleans = {false, true})
-  void restartOfAllKeepsWrite(boolean announced) throws Exception {
+  void restartOfAllKeepsWrite(boolean detectable) throws Exception {
     for (int nodeId : followers) {
       cluster.copyNodeData(nodeId, getCopyDirectory(nodeId));
     }
@@ -42,32 +41,32 @@ class DiskRollbackIT extends RollbackFixture {
     cluster.retryRequest(newLeader, "PUT", KEY, "saved");
     cluster.killNodes(leader, newLeader);
 
-    restoreNode(voters[0], announced);
-    startNode(voters[1], false);
-    startNode(voters[2], false);
+    restoreNode(voters[0], detectable);
+    startNode(voters[1]);
+    startNode(voters[2]);
 
     assertNeverAnswers(404, voters[1], "GET", KEY);
     TestCluster.waitUntil(
         "a node logs why it waits",
         () -> (readLog(voters[1]) + readLog(voters[2])).contains("waiting for more voters"));
-    startNode(leader, false);
+    startNode(leader);
     // Four of five may include two old copies, so they need not serve.
     cluster.waitForStatus(leader, "it runs", status -> true);
     assertNeverAnswers(404, voters[1], "GET", KEY);
-    startNode(newLeader, false);
+    startNode(newLeader);
     assertValue(voters[0], "saved");
   }
 
-  @ParameterizedTest(name = "announced: {0}")
+  @ParameterizedTest(name = "detectable: {0}")
   @ValueSource(booleans = {false, true})
-  void restoredLeaderKeepsWrite(boolean announced) throws Exception {
+  void restoredLeaderKeepsWrite(boolean detectable) throws Exception {
     cluster.copyNodeData(leader, getCopyDirectory(leader));
     proxy.separateNodes(followers[0], followers[1]);
     cluster.retryRequest(leader, "PUT", KEY, "saved");
     cluster.signalNode(followers[2], "STOP");
     cluster.signalNode(followers[3], "STOP");
 
-    restoreNode(leader, announced);
+    restoreNode(leader, detectable);
     proxy.separateNodes();
 
     assertNeverAnswers(404, leader, "GET", KEY);
@@ -76,9 +75,9 @@ class DiskRollbackIT extends RollbackFixture {
     assertValue(leader, "saved");
   }
 
-  @ParameterizedTest(name = "announced: {0}")
+  @ParameterizedTest(name = "detectable: {0}")
   @ValueSource(booleans = {false, true})
-  void replacedVotersGrantNoSecondLock(boolean announced) throws Exception {
+  void replacedVotersGrantNoSecondLock(boolean detectable) throws Exception {
     int restored = followers[0];
     cluster.copyNodeData(restored, getCopyDirectory(restored));
     proxy.separateNodes(followers[1], followers[2]);
@@ -91,7 +90,7 @@ class DiskRollbackIT extends RollbackFixture {
     cluster.retryRequest(leader, "PUT", LOCK, "first owner");
 
     proxy.separateNodes(restored, followers[1], followers[2]);
-    restoreNode(restored, announced);
+    restoreNode(restored, detectable);
 
     assertNeverAnswers(200, restored, "PUT", LOCK);
     proxy.separateNodes();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.trace.codec.TraceEncoding;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -16,9 +15,9 @@ class LostDiskIT {
   void nodeWithLostDiskElectsNoLeaderThatLacksSavedWrite() throws Exception {
     var settings = new ServerSettings(20, 200, 0, 0, 0, TraceEncoding.NDJSON, 0);
     try (TestCluster cluster = new TestCluster(directory, 3, settings)) {
-      // C never starts before the write, so the operator forces a start with two of three.
-      cluster.startNode(TestCluster.HOME, 0, List.of("--trust-disk"));
-      cluster.startNode(TestCluster.HOME, 1, List.of("--trust-disk"));
+      cluster.startNodes(0, 1, 2);
+      cluster.waitUntilConfirmed(0, 1, 2);
+      cluster.killNodes(2);
       cluster.retryRequest(0, "PUT", "/v1/keys/key", "saved on A and B");
       cluster.killNodes(0, 1);
       cluster.deleteNodeData(1);

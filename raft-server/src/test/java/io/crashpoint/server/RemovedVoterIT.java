@@ -1,7 +1,6 @@
 package io.crashpoint.server;
 
 import io.crashpoint.server.config.NodeNames;
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -10,7 +9,7 @@ class RemovedVoterIT extends RollbackFixture {
   @ParameterizedTest(name = "the first leader is retained: {0}")
   @ValueSource(booleans = {true, false})
   void formerPairGrantsNoSecondLock(boolean leaderRetained) throws Exception {
-    startVoters(List.of(TestCluster.HOME, TestCluster.HOME));
+    startVoters(2);
     startSpares(2, 3);
     cluster.waitUntilConfirmed(0, 1);
     int leader = cluster.waitForLeader(0);

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,19 +24,17 @@ abstract class RollbackFixture {
   @TempDir Path directory;
   final PartitionProxy proxy = new PartitionProxy();
   TestCluster cluster;
-  String defaultHome = TestCluster.HOME;
 
-  /**
-   * Starts voter N from the build in {@code homes[N]}, newest build first, and waits for a first
-   * write.
-   */
-  void startVoters(List<String> homes) throws Exception {
-    // An earlier release cannot read the storage that a later one formats.
-    String oldestHome = homes.get(homes.size() - 1);
-    cluster = new TestCluster(oldestHome, directory.resolve("cluster"), homes.size(), SETTINGS);
-    for (int nodeId = 0; nodeId < homes.size(); nodeId++) {
+  /** Starts the voters of a new cluster, and waits for a first write. */
+  void startVoters(int voterCount) throws Exception {
+    startVoters(new TestCluster(directory.resolve("cluster"), voterCount, SETTINGS), voterCount);
+  }
+
+  void startVoters(TestCluster newCluster, int voterCount) throws Exception {
+    cluster = newCluster;
+    for (int nodeId = 0; nodeId < voterCount; nodeId++) {
       proxy.addNode(nodeId, cluster.getAddress(nodeId).port());
-      startNode(homes.get(nodeId), nodeId, false);
+      startNode(nodeId);
     }
     cluster.retryRequest(0, "PUT", "/v1/keys/ready", "");
   }
@@ -52,27 +49,23 @@ abstract class RollbackFixture {
     for (int nodeId : nodeIds) {
       cluster.addNode(nodeId);
       proxy.addNode(nodeId, cluster.getAddress(nodeId).port());
-      startNode(nodeId, false);
+      startNode(nodeId);
     }
   }
 
-  void startNode(int nodeId, boolean restored) throws IOException {
-    startNode(defaultHome, nodeId, restored);
+  void startNode(int nodeId) throws IOException {
+    cluster.startNode(TestCluster.HOME, nodeId, List.of("--listen", PartitionProxy.NODE_HOST));
   }
 
-  void startNode(String home, int nodeId, boolean restored) throws IOException {
-    List<String> options = new ArrayList<>(List.of("--listen", PartitionProxy.NODE_HOST));
-    if (restored) {
-      options.add("--restored");
-    }
-    cluster.startNode(home, nodeId, options);
-  }
-
-  /** Restores the copy like a volume snapshot, which the server cannot detect. */
-  void restoreNode(int nodeId, boolean announced) throws Exception {
+  /** Restores a file copy if {@code detectable}, and otherwise the like of a volume snapshot. */
+  void restoreNode(int nodeId, boolean detectable) throws Exception {
     cluster.killNodes(nodeId);
-    cluster.restoreVolumeSnapshot(nodeId, getCopyDirectory(nodeId));
-    startNode(nodeId, announced);
+    if (detectable) {
+      cluster.restoreFileCopy(nodeId, getCopyDirectory(nodeId));
+    } else {
+      cluster.restoreVolumeSnapshot(nodeId, getCopyDirectory(nodeId));
+    }
+    startNode(nodeId);
     cluster.waitForStatus(nodeId, "it runs", status -> true);
   }
 

@@ -16,6 +16,8 @@ import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.server.http.ApiClient;
 import io.crashpoint.trace.codec.TraceDirectoryReader;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,25 +50,46 @@ final class TestCluster implements AutoCloseable {
     this(HOME, path, voterCount, settings);
   }
 
-  /** Lets the build in {@code home} create the cluster. */
-  TestCluster(String home, Path path, int voterCount, ServerSettings settings) throws Exception {
-    ClusterConfig defaults =
-        ClusterInitCommand.createConfig(
-            voterCount,
-            FreePorts.reservePorts(voterCount).stream().map(port -> "127.0.0.1:" + port).toList());
-    config = new ClusterConfig(1, defaults.initialVoters(), defaults.nodes(), settings);
+  /** Lets the build in {@code home} create the cluster, with further options of {@code init}. */
+  TestCluster(String home, Path path, int voterCount, ServerSettings settings, String... options)
+      throws Exception {
     directory = new ClusterDirectory(path);
+    List<String> arguments = new ArrayList<>(List.of("cluster", "init", "--data", path.toString()));
+    arguments.addAll(List.of(options));
+    FreePorts.reservePorts(voterCount).forEach(port -> arguments.add("127.0.0.1:" + port));
     if (home.equals(HOME)) {
-      directory.createCluster(config);
+      runCommand(0, arguments.toArray());
     } else {
-      ProcessBuilder builder =
-          createProcess(home, List.of("cluster", "init", "--data", path.toString()));
-      builder.command().addAll(config.nodes().values());
-      assertThat(builder.start().waitFor()).isZero();
-      directory.writeConfig(config);
+      assertThat(createProcess(home, arguments).start().waitFor()).isZero();
     }
+    ClusterConfig defaults = directory.readConfig();
+    config =
+        new ClusterConfig(
+            defaults.version(),
+            defaults.clusterId(),
+            defaults.initialVoters(),
+            defaults.nodes(),
+            settings);
+    directory.writeConfig(config);
     token = AccessToken.readFile(directory.getTokenFile());
     client = new ApiClient(token);
+  }
+
+  /** Runs a command in this process, and returns its error message. */
+  static String runCommand(int expectedStatus, Object... arguments) {
+    StringWriter errors = new StringWriter();
+    int status =
+        Main.createCommandLine()
+            .setErr(new PrintWriter(errors, true))
+            .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+    assertThat(status).as("exit status after %s", errors).isEqualTo(expectedStatus);
+    return errors.toString();
+  }
+
+  /** Creates a cluster in {@code path} from {@code backupFile}, with this one's settings. */
+  TestCluster restoreCluster(Path backupFile, Path path, int voterCount) throws Exception {
+    return new TestCluster(
+        HOME, path, voterCount, config.settings(), "--from", backupFile.toString());
   }
 
   /** Returns the build directory of {@code release}, such as 0.1.0. */
@@ -75,23 +98,6 @@ final class TestCluster implements AutoCloseable {
     return Path.of(
             Objects.requireNonNull(releases, "crashpoint.releases is not set"), release, "build")
         .toString();
-  }
-
-  /** Builds the server of 0.3.0 with the current library in {@code home}, like an embedder. */
-  static String createEmbeddingHome(Path home) throws IOException {
-    Path jarDirectory = Files.createDirectories(home.resolve("server"));
-    for (String source : List.of(getHome("0.3.0"), HOME)) {
-      try (Stream<Path> jars = Files.list(Path.of(source, "server"))) {
-        for (Path jar : jars.toList()) {
-          boolean library =
-              jar.getFileName().toString().matches("crashpoint-raft(-[0-9].*)?\\.jar");
-          if (library == source.equals(HOME)) {
-            Files.copy(jar, jarDirectory.resolve(jar.getFileName()));
-          }
-        }
-      }
-    }
-    return home.toString();
   }
 
   /** Returns a builder that runs the packaged service with {@code arguments}. */
@@ -127,7 +133,7 @@ final class TestCluster implements AutoCloseable {
   void addNode(int nodeId) throws IOException {
     SortedMap<String, String> nodes = new TreeMap<>(config.nodes());
     nodes.put(NodeNames.formatName(nodeId), "127.0.0.1:" + FreePorts.reservePorts(1).get(0));
-    config = new ClusterConfig(1, config.initialVoters(), nodes, config.settings());
+    config = config.withNodes(nodes);
     directory.writeConfig(config);
   }
 
@@ -168,13 +174,16 @@ final class TestCluster implements AutoCloseable {
   /** Copies the directory of a running node, which is paused meanwhile. */
   void copyNodeData(int nodeId, Path target) throws IOException, InterruptedException {
     signalNode(nodeId, "STOP");
-    Path source = directory.getNodeDirectory(nodeId);
+    copyTree(directory.getNodeDirectory(nodeId), target);
+    signalNode(nodeId, "CONT");
+  }
+
+  static void copyTree(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {
         Files.copy(path, target.resolve(source.relativize(path)));
       }
     }
-    signalNode(nodeId, "CONT");
   }
 
   void restoreFileCopy(int nodeId, Path copy) throws IOException {
@@ -185,12 +194,12 @@ final class TestCluster implements AutoCloseable {
   /** Restores {@code copy} without the files by which the server would detect it. */
   void restoreVolumeSnapshot(int nodeId, Path copy) throws IOException {
     Files.deleteIfExists(copy.resolve("marker-state"));
-    Files.deleteIfExists(directory.path().resolve(NodeNames.formatName(nodeId) + ".identified"));
+
     restoreFileCopy(nodeId, copy);
   }
 
-  void assertStartRefused(int nodeId, String option, String expectedMessage) throws Exception {
-    startNode(HOME, nodeId, List.of(option));
+  void assertStartRefused(int nodeId, String expectedMessage) throws Exception {
+    startNodes(nodeId);
     waitUntil(
         "the node exits or serves",
         () -> !processes.get(nodeId).isAlive() || client.findStatus(getAddress(nodeId)) != null);
@@ -249,10 +258,13 @@ final class TestCluster implements AutoCloseable {
         status -> status.get("applied_index").asLong() >= lastIndex + PROGRESS_ENTRY_COUNT);
   }
 
-  void assertTracePasses() throws IOException {
+  ValidationResult validateTrace() throws IOException {
     TraceDirectoryReader reader = new TraceDirectoryReader(directory.getTraceDirectory());
-    ValidationResult result =
-        UnorderedValidator.validateTrace(reader.getManifest(), reader::readByNode);
+    return UnorderedValidator.validateTrace(reader.getManifest(), reader::readByNode);
+  }
+
+  void assertTracePasses() throws IOException {
+    ValidationResult result = validateTrace();
     assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.PARTIAL_PASS);
   }
 

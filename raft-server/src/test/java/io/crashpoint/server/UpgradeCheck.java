@@ -22,7 +22,7 @@ class UpgradeCheck {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
   void keepsEveryWriteWhenAllNodesAreReplaced(String release) throws Exception {
     String previousHome = TestCluster.getHome(release);
     List<Operation> history;
@@ -35,6 +35,10 @@ class UpgradeCheck {
           cluster.waitForProgress(nodeId);
         }
         cluster.killNodes(0, 1, 2);
+        if (!release.equals("0.4.0")) {
+          cluster.assertStartRefused(0, "names no cluster");
+          adoptNodes(cluster);
+        }
         cluster.startNodes(0, 1, 2);
         cluster.waitUntilConfirmed(0, 1, 2);
         for (int nodeId = 0; nodeId < 3; nodeId++) {
@@ -55,5 +59,58 @@ class UpgradeCheck {
     }
     assertThat(LinearizabilityChecker.checkHistory(history).verdict())
         .isEqualTo(LinearizabilityChecker.Verdict.PASS);
+  }
+
+  /**
+   * Two voters had a trusted start without the third, and so have terms and stamps of their own.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  void exportsAndOpensDirectoriesAfterTrustedStart(String release) throws Exception {
+    String previousHome = TestCluster.getHome(release);
+    try (TestCluster cluster =
+        new TestCluster(previousHome, directory.resolve("old"), 3, SETTINGS)) {
+      for (int nodeId = 0; nodeId < 3; nodeId++) {
+        cluster.startNode(previousHome, nodeId, List.of());
+      }
+      cluster.retryRequest(0, "PUT", "/v1/keys/first", "in the snapshot");
+      cluster.retryRequest(cluster.waitForLeader(0), "POST", "/v1/snapshot", "");
+      cluster.killNodes(0, 1, 2);
+      for (int nodeId = 0; nodeId < 2; nodeId++) {
+        // The first release needs no option to serve with a bare majority.
+        cluster.startNode(
+            previousHome, nodeId, release.equals("0.1.0") ? List.of() : List.of("--trust-disk"));
+      }
+      cluster.retryRequest(0, "PUT", "/v1/keys/second", "in the log");
+      cluster.killNodes(0, 1);
+      Path file = directory.resolve("backup");
+      TestCluster.runCommand(
+          0,
+          "cluster",
+          "export",
+          cluster.directory.getNodeDirectory(2),
+          cluster.directory.getNodeDirectory(1),
+          "--output",
+          file);
+
+      try (TestCluster restored = cluster.restoreCluster(file, directory.resolve("new"), 3)) {
+        assertServesBothKeys(restored);
+      }
+      adoptNodes(cluster);
+      assertServesBothKeys(cluster);
+    }
+  }
+
+  private static void adoptNodes(TestCluster cluster) {
+    TestCluster.runCommand(
+        0, "cluster", "adopt", "--data", cluster.directory.path(), "--node", "A,B,C");
+  }
+
+  private static void assertServesBothKeys(TestCluster cluster) throws Exception {
+    cluster.startNodes(0, 1, 2);
+    cluster.waitUntilConfirmed(0, 1, 2);
+    assertThat(cluster.retryRequest(2, "GET", "/v1/keys/first", "")).isEqualTo("in the snapshot");
+    assertThat(cluster.retryRequest(2, "GET", "/v1/keys/second", "")).isEqualTo("in the log");
+    cluster.retryRequest(2, "PUT", "/v1/keys/third", "");
   }
 }

@@ -1,27 +1,26 @@
 package io.crashpoint.raft;
 
 import java.util.List;
+import java.util.UUID;
 
 /**
  * An immutable message between two nodes.
  *
+ * @param clusterId the sender's cluster
  * @param term the sender's current term, which is durable; a pre-vote asks about {@code term + 1}
  * @param senderStamp the sender's storage stamp
  * @param receiverStamp the newest stamp of the receiver that the sender knows
  * @param senderStatus the sender's status when it created {@code body}
- * @param minorVersion the sender's revision of the protocol: at least 1
  */
 public record Message(
+    UUID clusterId,
     int senderId,
     int receiverId,
     long term,
     StorageStamp senderStamp,
     StorageStamp receiverStamp,
     StorageStatus senderStatus,
-    int minorVersion,
     Body body) {
-  /** The revision of the protocol that this library implements. */
-  public static final int MINOR_VERSION = 2;
 
   /** The part of a message that depends on its type. */
   public sealed interface Body {}
@@ -30,8 +29,7 @@ public record Message(
    * Asks for a vote.
    *
    * @param leadershipTransfer whether the leader ordered this election, so voters that still hear
-   *     from it take part. With {@code preVote}, the request only announces the log of a node that
-   *     knows no leader since a trusted start, and needs no response
+   *     from it take part
    * @param voterPair whether the receiver is in a voter set of two, in which a lost node votes
    */
   public record VoteRequest(

@@ -5,26 +5,18 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/**
- * The versioned, checksummed wire format of a {@link Message}. Framing is the transport's job.
- *
- * <p>The minor version and the flags are in the last byte of the receiver's stamp. Minor version 0
- * is refused: its senders ignore {@link StorageStatus}, so they would count an old disk in a
- * quorum.
- */
+/** The versioned, checksummed wire format of a {@link Message}. Framing is the transport's job. */
 public final class MessageCodec {
   /** No node produces a larger message, so a transport should refuse larger frames. */
   public static final int MAX_MESSAGE_BYTES = 17 << 20;
 
   private static final int MAGIC = 0x43504d53;
-  private static final int VERSION = 1;
-  private static final int MAX_FIXED_BYTES = 128;
+  private static final int VERSION = 2;
+  private static final int MAX_FIXED_BYTES = 160;
 
-  private static final int RECEIVER_CATCHING_UP_FLAG = 1;
-  private static final int BODY_FLAG = 1 << 1;
-  private static final int SENDER_LOST_FLAG = 1 << 2;
-  private static final int SENDER_UNCONFIRMED_FLAG = 1 << 3;
-  private static final int MINOR_VERSION_SHIFT = 4;
+  /** The position of a status in this list is its encoding. */
+  private static final List<StorageStatus> STATUSES =
+      List.of(StorageStatus.LOST, StorageStatus.UNCONFIRMED, StorageStatus.CONFIRMED);
 
   private static final byte VOTE_REQUEST = 0;
   private static final byte VOTE_RESPONSE = 1;
@@ -35,17 +27,18 @@ public final class MessageCodec {
   private static final byte CHUNK_REQUEST = 6;
   private static final byte TIMEOUT_NOW = 7;
   private static final byte STAMP_NOTICE = 8;
+  private static final byte ONLY_VOTER_REQUEST = 9;
 
   private MessageCodec() {}
 
   /** Returns a heap buffer whose remaining bytes are the encoded {@code message}. */
   public static ByteBuffer encodeMessage(Message message) {
     ByteBuffer buffer = ByteBuffer.allocate(MAX_FIXED_BYTES + getVariableSize(message.body()));
-    buffer.putInt(MAGIC).putInt(VERSION);
+    Encoding.putClusterId(buffer.putInt(MAGIC).putInt(VERSION), message.clusterId());
     buffer.putInt(message.senderId()).putInt(message.receiverId()).putLong(message.term());
     Encoding.putStamp(buffer, message.senderStamp());
     Encoding.putStamp(buffer, message.receiverStamp());
-    buffer.put(buffer.position() - 1, encodeFlags(message));
+    buffer.put((byte) STATUSES.indexOf(message.senderStatus()));
     putBody(buffer, message.body());
     Encoding.putChecksum(buffer);
     return buffer.flip();
@@ -74,51 +67,24 @@ public final class MessageCodec {
     }
   }
 
-  private static byte encodeFlags(Message message) {
-    boolean bodyFlag =
-        message.body() instanceof Message.VoteRequest request
-            ? request.voterPair()
-            : message.body() instanceof Message.OnlyVoterRequest;
-    return (byte)
-        ((message.receiverStamp().catchingUp() ? RECEIVER_CATCHING_UP_FLAG : 0)
-            | (bodyFlag ? BODY_FLAG : 0)
-            | (message.senderStatus() == StorageStatus.LOST ? SENDER_LOST_FLAG : 0)
-            | (message.senderStatus() == StorageStatus.UNCONFIRMED ? SENDER_UNCONFIRMED_FLAG : 0)
-            | (message.minorVersion() << MINOR_VERSION_SHIFT));
+  private static Message getMessage(ByteBuffer buffer) {
+    return new Message(
+        Encoding.getClusterId(buffer),
+        getNodeId(buffer),
+        getNodeId(buffer),
+        Encoding.getCounter(buffer),
+        Encoding.getStamp(buffer),
+        Encoding.getStamp(buffer),
+        getStatus(buffer),
+        getBody(buffer));
   }
 
-  private static Message getMessage(ByteBuffer buffer) {
-    int senderId = getNodeId(buffer);
-    int receiverId = getNodeId(buffer);
-    long term = Encoding.getCounter(buffer);
-    StorageStamp senderStamp = Encoding.getStamp(buffer);
-    StorageStamp echo = Encoding.getStamp(buffer);
-    int flags = Byte.toUnsignedInt(buffer.get(buffer.position() - 1));
-    if (flags >> MINOR_VERSION_SHIFT == 0) {
-      throw new IllegalArgumentException(
-          "node "
-              + senderId
-              + " uses the protocol of release 0.1.0 (minor version 0); upgrade or stop it");
+  private static StorageStatus getStatus(ByteBuffer buffer) {
+    int position = Byte.toUnsignedInt(buffer.get());
+    if (position >= STATUSES.size()) {
+      throw new IllegalArgumentException("unknown storage status " + position);
     }
-    StorageStatus status = StorageStatus.CONFIRMED;
-    if (senderStamp.catchingUp() || (flags & SENDER_LOST_FLAG) != 0) {
-      status = StorageStatus.LOST;
-    } else if ((flags & SENDER_UNCONFIRMED_FLAG) != 0) {
-      status = StorageStatus.UNCONFIRMED;
-    }
-    return new Message(
-        senderId,
-        receiverId,
-        term,
-        senderStamp,
-        new StorageStamp(
-            echo.storageId(),
-            echo.incarnation(),
-            echo.version(),
-            (flags & RECEIVER_CATCHING_UP_FLAG) != 0),
-        status,
-        flags >> MINOR_VERSION_SHIFT,
-        getBody(buffer, (flags & BODY_FLAG) != 0));
+    return STATUSES.get(position);
   }
 
   private static int getNodeId(ByteBuffer buffer) {
@@ -160,6 +126,7 @@ public final class MessageCodec {
     } else if (body instanceof Message.VoteRequest request) {
       Encoding.putBoolean(buffer.put(VOTE_REQUEST), request.preVote());
       Encoding.putBoolean(buffer, request.leadershipTransfer());
+      Encoding.putBoolean(buffer, request.voterPair());
       buffer.putLong(request.lastIndex()).putLong(request.lastTerm());
     } else if (body instanceof Message.VoteResponse response) {
       Encoding.putBoolean(buffer.put(VOTE_RESPONSE), response.preVote());
@@ -170,19 +137,21 @@ public final class MessageCodec {
       Encoding.putBoolean(buffer.putInt(chunk.checksum()), chunk.last());
     } else if (body instanceof Message.ChunkRequest request) {
       buffer.put(CHUNK_REQUEST).putLong(request.snapshotIndex()).putLong(request.nextOffset());
+    } else if (body instanceof Message.OnlyVoterRequest) {
+      buffer.put(ONLY_VOTER_REQUEST);
     } else {
       buffer.put(body instanceof Message.TimeoutNow ? TIMEOUT_NOW : STAMP_NOTICE);
     }
   }
 
-  private static Message.Body getBody(ByteBuffer buffer, boolean bodyFlag) {
+  private static Message.Body getBody(ByteBuffer buffer) {
     byte type = buffer.get();
     return switch (type) {
       case VOTE_REQUEST ->
           new Message.VoteRequest(
               Encoding.getBoolean(buffer),
               Encoding.getBoolean(buffer),
-              bodyFlag,
+              Encoding.getBoolean(buffer),
               Encoding.getCounter(buffer),
               Encoding.getCounter(buffer));
       case VOTE_RESPONSE ->
@@ -205,8 +174,8 @@ public final class MessageCodec {
       case CHUNK_REQUEST ->
           new Message.ChunkRequest(Encoding.getCounter(buffer), Encoding.getCounter(buffer));
       case TIMEOUT_NOW -> new Message.TimeoutNow();
-      // Release 0.2.0 ignores this flag, whereas it would close the connection on a new type.
-      case STAMP_NOTICE -> bodyFlag ? new Message.OnlyVoterRequest() : new Message.StampNotice();
+      case STAMP_NOTICE -> new Message.StampNotice();
+      case ONLY_VOTER_REQUEST -> new Message.OnlyVoterRequest();
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
   }

@@ -14,10 +14,9 @@ import java.util.function.LongSupplier;
  * @param snapshotExecutor writes, reads and deletes snapshot files
  * @param applyExecutor calls the state machine
  * @param clockMillis a monotonic clock; it affects availability only, never safety
- * @param random draws election timeouts and storage ids; must be seeded differently at each start
+ * @param random draws election timeouts, terms and storage ids; must be seeded differently at each
+ *     start
  * @param transport sends messages to peers
- * @param wallClockMillis the Unix time, which orders the restores of a group; read only after a
- *     start with {@link StartMode#TRUSTED}
  */
 public record RaftEnvironment(
     ProtocolExecutor protocolExecutor,
@@ -26,25 +25,4 @@ public record RaftEnvironment(
     Executor applyExecutor,
     LongSupplier clockMillis,
     Random random,
-    Transport transport,
-    LongSupplier wallClockMillis) {
-  /** Creates an environment whose {@code wallClockMillis} is the system clock. */
-  public RaftEnvironment(
-      ProtocolExecutor protocolExecutor,
-      Executor logExecutor,
-      Executor snapshotExecutor,
-      Executor applyExecutor,
-      LongSupplier clockMillis,
-      Random random,
-      Transport transport) {
-    this(
-        protocolExecutor,
-        logExecutor,
-        snapshotExecutor,
-        applyExecutor,
-        clockMillis,
-        random,
-        transport,
-        System::currentTimeMillis);
-  }
-}
+    Transport transport) {}

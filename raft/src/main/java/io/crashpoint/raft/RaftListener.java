@@ -1,5 +1,7 @@
 package io.crashpoint.raft;
 
+import java.util.UUID;
+
 /**
  * Observes a node, for logs, metrics and traces. Each method runs on the protocol executor, before
  * any message or storage task that depends on the reported change leaves it, and must not block.
@@ -41,10 +43,7 @@ public interface RaftListener {
   /** The received snapshot is durable and is now the whole history. */
   default void onInstallFinished(SnapshotMetadata metadata) {}
 
-  /**
-   * A peer proved, or the operator declared, that this node's storage is an old copy; the node
-   * abstains, also after a restart.
-   */
+  /** A peer proved that this node's storage is an old copy; it abstains, also after a restart. */
   default void onCatchUpStarted() {}
 
   /** The node caught up after a lost disk and counts in quorums again. */
@@ -58,6 +57,9 @@ public interface RaftListener {
    * unconfirmedVoters} may be an old copy. It needs the support of more of {@code missingVoters}.
    */
   default void onQuorumIncomplete(NodeSet unconfirmedVoters, NodeSet missingVoters) {}
+
+  /** The node ignored a message from node {@code senderId} of the cluster {@code clusterId}. */
+  default void onForeignMessage(UUID clusterId, int senderId) {}
 
   /**
    * The node stopped because of an I/O error, damaged storage or an unexpected exception. Its files

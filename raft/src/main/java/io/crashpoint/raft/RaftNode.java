@@ -1,9 +1,11 @@
 package io.crashpoint.raft;
 
 import io.crashpoint.raft.internal.protocol.DefaultRaftNode;
-import io.crashpoint.raft.internal.storage.NodeStorage;
+import io.crashpoint.raft.internal.storage.OfflineStorage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -15,22 +17,47 @@ public interface RaftNode {
   /** The node id that stands for no leader or no vote. */
   int NO_NODE = -1;
 
+  /** The id of a group whose host names none. Two such groups cannot tell each other apart. */
+  UUID NO_CLUSTER_ID = new UUID(0, 0);
+
   /**
    * Creates the storage of a node that has never been a member: an initial voter, or a spare if
-   * {@code initialVoters} does not contain it. Never call it for a node that lost its disk.
+   * {@code initialVoters} does not contain it. Never call it for a node that lost its disk. An
+   * interrupted call can be repeated.
    *
+   * @param clusterId drawn at random once for the group, and kept outside the data directories
    * @param initialVoters the configuration at index 0; the same on every node, whenever it joins
    * @throws IOException also if the directory already holds a node's files
    */
+  static void formatStorage(UUID clusterId, int nodeId, Path dataDirectory, NodeSet initialVoters)
+      throws IOException {
+    OfflineStorage.formatStorage(clusterId, nodeId, dataDirectory, initialVoters);
+  }
+
+  /** Creates the storage of a node of a group with {@link #NO_CLUSTER_ID}. */
   static void formatStorage(int nodeId, Path dataDirectory, NodeSet initialVoters)
       throws IOException {
-    NodeStorage.formatStorage(nodeId, dataDirectory, initialVoters);
+    formatStorage(NO_CLUSTER_ID, nodeId, dataDirectory, initialVoters);
   }
 
   /**
    * Starts recovery and returns. A directory that is not formatted means a lost disk: the node
-   * abstains until it has caught up. The node fails if another one is using the directory.
+   * abstains until it has caught up. The node fails if another one is using the directory, or if
+   * the directory has another {@code clusterId}. It ignores the messages of other clusters.
    */
+  static RaftNode startNode(
+      UUID clusterId,
+      int nodeId,
+      Path dataDirectory,
+      RaftSettings settings,
+      RaftEnvironment environment,
+      StateMachine stateMachine,
+      RaftListener listener) {
+    return DefaultRaftNode.startNode(
+        clusterId, nodeId, dataDirectory, settings, environment, stateMachine, listener);
+  }
+
+  /** Starts a node of a group with {@link #NO_CLUSTER_ID}. */
   static RaftNode startNode(
       int nodeId,
       Path dataDirectory,
@@ -39,20 +66,7 @@ public interface RaftNode {
       StateMachine stateMachine,
       RaftListener listener) {
     return startNode(
-        nodeId, dataDirectory, StartMode.NORMAL, settings, environment, stateMachine, listener);
-  }
-
-  /** Starts a node whose data directory the operator declares restored or trusted. */
-  static RaftNode startNode(
-      int nodeId,
-      Path dataDirectory,
-      StartMode startMode,
-      RaftSettings settings,
-      RaftEnvironment environment,
-      StateMachine stateMachine,
-      RaftListener listener) {
-    return DefaultRaftNode.startNode(
-        nodeId, dataDirectory, startMode, settings, environment, stateMachine, listener);
+        NO_CLUSTER_ID, nodeId, dataDirectory, settings, environment, stateMachine, listener);
   }
 
   /** Hands over a message from a peer. */
@@ -82,6 +96,13 @@ public interface RaftNode {
 
   /** Completes with a durable snapshot that covers everything committed at this node so far. */
   CompletableFuture<SnapshotMetadata> takeSnapshot();
+
+  /**
+   * Completes with a backup that holds every command that was committed before this call. Leader
+   * only. Pass the stream to {@link Backups#saveBackup}, or send it to where that runs. Reading it
+   * blocks on storage, so the protocol executor must not. The caller closes it.
+   */
+  CompletableFuture<InputStream> openBackup();
 
   /** Brings voter {@code nodeId} up to date and completes once this node has stepped down. */
   CompletableFuture<Void> transferLeadership(int nodeId);

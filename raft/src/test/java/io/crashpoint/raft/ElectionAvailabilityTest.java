@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,43 +63,5 @@ class ElectionAvailabilityTest {
 
     assertThat(cluster.awaitResult(cluster.getNode(C).getStatus()).leaderId())
         .isEqualTo(RaftNode.NO_NODE);
-  }
-
-  /** A leader of release 0.2.0 appended this entry itself, also while the only voter was down. */
-  @Test
-  void trustedVotersFinishChangeToOneVoterThatLacksIt() throws IOException {
-    cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3);
-    NodeStatus status = cluster.awaitResult(cluster.getNode(B).getStatus());
-    List<Message> messages =
-        cluster.findMessages(message -> message.senderId() == A && message.receiverId() == B);
-    Message last = messages.get(messages.size() - 1);
-    Configuration joint = new Configuration(NodeSet.of(C), NodeSet.of(A, B, C), NodeSet.EMPTY);
-    LogEntry entry = new LogEntry.ConfigurationChange(status.lastIndex() + 1, status.term(), joint);
-    Message.Body request =
-        new Message.AppendRequest(
-            status.lastIndex(), status.term(), List.of(entry), 0, 0, 0, false, NodeSet.EMPTY);
-    cluster.stopNode(A);
-    cluster.stopNode(C);
-    cluster.deliverMessages(
-        List.of(
-            new Message(
-                A,
-                B,
-                last.term(),
-                last.senderStamp(),
-                last.receiverStamp(),
-                last.senderStatus(),
-                1,
-                request)));
-    cluster.stopNode(B);
-    cluster.runFor(10);
-
-    assertThat(cluster.startNode(B, StartMode.TRUSTED).recoveredState.configuration())
-        .isEqualTo(joint);
-    cluster.startNode(C, StartMode.TRUSTED);
-
-    cluster.runUntil(() -> cluster.findLeader() == C);
-    cluster.writeText("b");
-    cluster.awaitText(C, "ab");
   }
 }

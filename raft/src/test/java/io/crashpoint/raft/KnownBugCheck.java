@@ -63,26 +63,15 @@ class KnownBugCheck {
   }
 
   @Test
-  void lateNewestBackupKeepsItsWrites() throws IOException {
-    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 3, 3)) {
-      TestFiles.copyTree(cluster.getDirectory(A), directory.resolve("backup-" + A));
-      TestFiles.copyTree(cluster.getDirectory(B), directory.resolve("backup-" + B));
+  void oldCopyOfFormerOnlyVoterDoesNotLead() throws IOException {
+    try (TestCluster cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 1, 3)) {
+      TestFiles.copyTree(cluster.getDirectory(A), directory.resolve("copy"));
+      cluster.awaitResult(cluster.getNode(A).changeVoters(NodeSet.of(A, B, C)));
       cluster.writeText("b");
-      cluster.awaitText(C, "ab");
       cluster.close();
-      cluster.runFor(10);
-      for (int nodeId : new int[] {A, B}) {
-        TestFiles.replaceTree(directory.resolve("backup-" + nodeId), cluster.getDirectory(nodeId));
-        cluster.startNode(nodeId, StartMode.TRUSTED);
-      }
-      cluster.runFor(3000);
-
-      cluster.startNode(C, StartMode.TRUSTED);
-      cluster.runFor(3000);
-
-      assertThat(cluster.getMember(A).stateMachine.getText())
-          .as("state without the committed entry")
-          .isEqualTo("ab");
+      TestFiles.replaceTree(directory.resolve("copy"), cluster.getDirectory(A));
+      cluster.startNode(A);
+      assertNoLeaderIsElected(cluster);
     }
   }
 

@@ -113,10 +113,8 @@ class LastBatchRecoveryTest {
     }
 
     assertThat(cluster.startNode(A).failure).hasMessageContaining("acknowledged index is missing");
-    assertThat(cluster.startNode(A, StartMode.RESTORED).failure).isNull();
-    cluster.stopNode(A);
-    cluster.startNode(A, StartMode.TRUSTED);
-    cluster.awaitText(A, "a");
+    assertThat(cluster.startLostNode(A).failure).isNull();
+    assertThat(cluster.getStorageStatus(A)).isEqualTo(StorageStatus.LOST);
   }
 
   @ParameterizedTest
@@ -158,7 +156,7 @@ class LastBatchRecoveryTest {
     Files.write(indexFile, Arrays.copyOf(Files.readAllBytes(indexFile), 20));
 
     assertThat(cluster.startNode(A).failure).isInstanceOf(CorruptStorageException.class);
-    assertThat(cluster.startNode(A, StartMode.RESTORED).failure).isNull();
+    assertThat(cluster.startLostNode(A).failure).isNull();
   }
 
   @Test
@@ -175,7 +173,7 @@ class LastBatchRecoveryTest {
   void restoredNodeAcceptsIndexThatWasCopiedAfterTheLog() throws IOException {
     Files.write(segment, Arrays.copyOf(Files.readAllBytes(segment), batchOffset));
 
-    assertThat(cluster.startNode(A, StartMode.RESTORED).recoveredState.catchingUp()).isTrue();
+    assertThat(cluster.startLostNode(A).recoveredState.catchingUp()).isTrue();
   }
 
   @ParameterizedTest

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,7 @@ class LostVoterTest {
     // A's own campaigns are dropped, so only B or C could win.
     cluster.setMessageFilter(
         message -> message.senderId() != A || message.body() instanceof Message.VoteResponse);
-    cluster.startNode(A, StartMode.RESTORED);
+    cluster.startLostNode(A);
     startNodes(B, C);
 
     cluster.runFor(MANY_ELECTIONS_MILLIS);
@@ -53,40 +52,6 @@ class LostVoterTest {
     cluster.writeText("c");
     cluster.awaitText(C, "abc");
     cluster.waitUntilConfirmed(A);
-  }
-
-  @Test
-  void abstentionOfMinorVersion1IsNotCounted() throws IOException {
-    startCluster(3);
-    stopNodes(A, B, C);
-    cluster.setMessageFilter(message -> message.senderId() != A);
-    cluster.startNode(A, StartMode.RESTORED);
-    startNodes(B, C);
-    cluster.runFor(10);
-    cluster.getNode(B).startElection();
-    cluster.runFor(10);
-    Message abstention =
-        cluster
-            .findMessages(
-                message ->
-                    message.senderId() == A && message.body() instanceof Message.VoteResponse)
-            .get(0);
-    Message unchecked =
-        new Message(
-            A,
-            B,
-            abstention.term(),
-            abstention.senderStamp(),
-            abstention.receiverStamp(),
-            StorageStatus.LOST,
-            1,
-            abstention.body());
-
-    cluster.deliverMessages(List.of(unchecked));
-    assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
-
-    cluster.deliverMessages(List.of(abstention));
-    assertThat(cluster.findLeader()).isEqualTo(B);
   }
 
   @Test
@@ -155,31 +120,12 @@ class LostVoterTest {
   }
 
   @Test
-  void trustedCopiesOfDifferentAgesServe() throws IOException {
-    startCluster(3);
-    copyDisk(A);
-    cluster.stopNode(A);
-    cluster.startNode(A);
-    cluster.waitUntilConfirmed(A);
-    cluster.runFor(50);
-    stopNodes(A, B, C);
-    restoreDisk(A);
-    cluster.runFor(10);
-
-    cluster.startNode(A, StartMode.TRUSTED);
-    cluster.startNode(B, StartMode.TRUSTED);
-
-    cluster.writeText("b");
-    cluster.awaitText(A, "ab");
-  }
-
-  @Test
-  void restoredModeSurvivesFailedRecovery() throws IOException {
+  void lostStatusSurvivesFailedRecovery() throws IOException {
     startCluster(1);
     cluster.stopNode(A);
     Path segment = cluster.getDirectory(A).resolve("log/0000000000000000001.log");
     TestFiles.flipBit(segment, 0);
-    assertThat(cluster.startNode(A, StartMode.RESTORED).failure).isNotNull();
+    assertThat(cluster.startLostNode(A).failure).isNotNull();
     TestFiles.flipBit(segment, 0);
 
     cluster.startNode(A);
@@ -192,7 +138,7 @@ class LostVoterTest {
   void reportedConfirmationSurvivesCrash(boolean reportedByCallback) throws IOException {
     startCluster(3);
     cluster.stopNode(B);
-    TestCluster.Member member = cluster.startNode(B, StartMode.RESTORED);
+    TestCluster.Member member = cluster.startLostNode(B);
     member.logDelayMillis = 2;
     if (reportedByCallback) {
       CompletableFuture<Void> confirmation = new CompletableFuture<>();

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -39,8 +40,8 @@ class MessageCodecTest {
           new Message.OnlyVoterRequest(),
           new Message.StampNotice());
 
-  /** The result of {@link #createVoteRequest}, as the encoder of minor version 0 wrote it. */
-  private static final byte[] MINOR_VERSION_0_BYTES =
+  /** A vote request of release 0.1.0. */
+  private static final byte[] VERSION_1_BYTES =
       HexFormat.of()
           .parseHex(
               "43504d530000000100000001000000020000000000000003fffffffffffffffb00000000"
@@ -60,26 +61,16 @@ class MessageCodecTest {
   @ParameterizedTest
   @EnumSource
   void keepsSenderStatus(StorageStatus status) {
-    Message message = createVoteRequest(status, Message.MINOR_VERSION, true);
+    Message message = createVoteRequest(status);
 
     assertThat(MessageCodec.decodeMessage(encodeMessage(message))).isEqualTo(message);
   }
 
   @Test
-  void refusesMinorVersion0() {
-    assertThatThrownBy(() -> MessageCodec.decodeMessage(MINOR_VERSION_0_BYTES))
+  void refusesVersion1() {
+    assertThatThrownBy(() -> MessageCodec.decodeMessage(VERSION_1_BYTES))
         .isInstanceOf(IllegalArgumentException.class)
-        .hasMessageContaining("node 1 uses the protocol of release 0.1.0");
-  }
-
-  @Test
-  void differsFromMinorVersion0OnlyInTheFlags() {
-    byte[] bytes =
-        encodeMessage(createVoteRequest(StorageStatus.UNCONFIRMED, Message.MINOR_VERSION, true));
-    int flagsOffset = 4 * Integer.BYTES + Long.BYTES + 2 * Encoding.STAMP_BYTES - 1;
-    bytes[flagsOffset] = 1;
-
-    assertThat(repairChecksum(bytes)).isEqualTo(MINOR_VERSION_0_BYTES);
+        .hasMessageContaining("format version is 1, expected 2");
   }
 
   @Test
@@ -95,10 +86,10 @@ class MessageCodecTest {
   @Test
   void rejectsOtherVersion() {
     byte[] bytes = encodeBody(new Message.TimeoutNow());
-    bytes[7] = 2;
+    bytes[7] = 3;
 
     assertThatThrownBy(() -> MessageCodec.decodeMessage(repairChecksum(bytes)))
-        .hasMessage("format version is 2, expected 1");
+        .hasMessage("format version is 3, expected 2");
   }
 
   @Property(seed = "1")
@@ -127,13 +118,13 @@ class MessageCodecTest {
 
   private static Message createMessage(Message.Body body) {
     return new Message(
+        new UUID(-1, 2),
         1,
         2,
         3,
         new StorageStamp(-5, 6, 7, true),
         StorageStamp.UNKNOWN,
         StorageStatus.LOST,
-        Message.MINOR_VERSION,
         body);
   }
 
@@ -141,17 +132,16 @@ class MessageCodecTest {
     return encodeMessage(createMessage(body));
   }
 
-  private static Message createVoteRequest(
-      StorageStatus status, int minorVersion, boolean voterPair) {
+  private static Message createVoteRequest(StorageStatus status) {
     return new Message(
+        new UUID(-1, 2),
         1,
         2,
         3,
         new StorageStamp(-5, 6, 7, false),
         new StorageStamp(8, 9, 10, true),
         status,
-        minorVersion,
-        new Message.VoteRequest(true, false, voterPair, 4, 2));
+        new Message.VoteRequest(true, false, true, 4, 2));
   }
 
   private static byte[] encodeMessage(Message message) {

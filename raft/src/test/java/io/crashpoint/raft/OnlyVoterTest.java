@@ -220,13 +220,13 @@ class OnlyVoterTest {
               request.initialVoters());
     }
     return new Message(
+        message.clusterId(),
         message.senderId(),
         message.receiverId(),
         message.term(),
         message.senderStamp(),
         StorageStamp.UNKNOWN,
         message.senderStatus(),
-        message.minorVersion(),
         body);
   }
 }

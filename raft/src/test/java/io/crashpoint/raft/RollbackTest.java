@@ -104,6 +104,7 @@ class RollbackTest {
   @ValueSource(booleans = {false, true})
   void rolledBackLeaderDoesNotWinItsTermAgain(boolean responsesRedelivered) throws IOException {
     startCluster(3);
+    cluster.termIncrementsEqual = true;
     List<Message> oldNotices =
         cluster.findMessages(isSentTo(B).and(hasBody(Message.StampNotice.class)));
     copyDisk(B);
@@ -217,9 +218,9 @@ class RollbackTest {
     TestFiles.deleteTree(cluster.getDirectory(A));
     if (!empty) {
       TestFiles.copyTree(directory.resolve("copy"), cluster.getDirectory(A));
+      NodeDirectories.markLost(cluster.getDirectory(A));
     }
-
-    cluster.startNode(A, empty ? StartMode.NORMAL : StartMode.RESTORED);
+    cluster.startNode(A);
     assertThat(cluster.getStorageStatus(A)).isEqualTo(StorageStatus.LOST);
     IntStream.range(1, voterCount).forEach(cluster::startNode);
 
@@ -234,7 +235,7 @@ class RollbackTest {
     cluster.setIsolated(B, true);
     cluster.awaitFailure(cluster.getNode(A).proposeCommand(COMMAND));
     cluster.stopNode(A);
-    cluster.startNode(A, StartMode.RESTORED);
+    cluster.startLostNode(A);
     cluster.setIsolated(B, false);
 
     cluster.writeText("b");
@@ -256,8 +257,7 @@ class RollbackTest {
     cluster.runFor(500);
     assertThat(change).isNotDone();
     cluster.stopNode(A);
-    assertThat(cluster.startNode(A, StartMode.RESTORED).recoveredState.configuration())
-        .isEqualTo(target);
+    assertThat(cluster.startLostNode(A).recoveredState.configuration()).isEqualTo(target);
     cluster.setMessageFilter(message -> true);
 
     cluster.writeText("b");
@@ -267,46 +267,12 @@ class RollbackTest {
   }
 
   @Test
-  void onlyVoterServesFromRestoredDiskOnceTrusted() throws IOException {
+  void lostOnlyVoterDoesNotLead() throws IOException {
     startCluster(1);
     cluster.stopNode(A);
-    cluster.startNode(A, StartMode.RESTORED);
+    cluster.startLostNode(A);
     cluster.runFor(MANY_ELECTIONS_MILLIS);
     assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
-
-    cluster.stopNode(A);
-    cluster.startNode(A, StartMode.TRUSTED);
-
-    cluster.writeText("b");
-
-    cluster.awaitText(A, "ab");
-  }
-
-  @Test
-  void trustedMajorityStartsWithoutTheOthers() throws IOException {
-    startCluster(3);
-    IntStream.range(0, 3).forEach(cluster::stopNode);
-    cluster.startNode(A, StartMode.TRUSTED);
-    cluster.startNode(B, StartMode.RESTORED);
-    cluster.runFor(MANY_ELECTIONS_MILLIS);
-    assertThat(cluster.findLeader()).isEqualTo(RaftNode.NO_NODE);
-
-    cluster.stopNode(B);
-    cluster.startNode(B, StartMode.TRUSTED);
-
-    cluster.writeText("b");
-    cluster.awaitText(B, "ab");
-  }
-
-  @Test
-  void emptyDiskIsNotTrusted() throws IOException {
-    startCluster(3);
-    cluster.stopNode(B);
-    TestFiles.deleteTree(cluster.getDirectory(B));
-
-    cluster.startNode(B, StartMode.TRUSTED);
-
-    assertThat(cluster.getStorageStatus(B)).isEqualTo(StorageStatus.LOST);
   }
 
   private void startCluster(int voterCount) throws IOException {

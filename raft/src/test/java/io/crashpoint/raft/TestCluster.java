@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,7 +29,6 @@ final class TestCluster implements AutoCloseable {
   static final RaftSettings SETTINGS = new RaftSettings(200, 7, 0, 0, 4, 2, 10, 100, 1000, true);
 
   private static final long TIMEOUT_MILLIS = 20_000;
-  private static final long START_UNIX_MILLIS = 1_800_000_000_000L;
 
   private record Task(long dueMillis, long sequence, Runnable action) {}
 
@@ -41,6 +41,7 @@ final class TestCluster implements AutoCloseable {
     Role role = Role.FOLLOWER;
     int installCount;
     int catchUpCount;
+    int foreignMessageCount;
 
     /** Runs inside {@link #onFailure} and {@link #onStorageConfirmed}. */
     Runnable callbackAction = () -> {};
@@ -95,6 +96,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public void onForeignMessage(UUID clusterId, int senderId) {
+      foreignMessageCount++;
+    }
+
+    @Override
     public void onStorageConfirmed() {
       callbackAction.run();
     }
@@ -107,12 +113,23 @@ final class TestCluster implements AutoCloseable {
           Comparator.comparingLong(Task::dueMillis).thenComparingLong(Task::sequence));
   private final Map<Integer, Member> members = new TreeMap<>();
   private final BitSet isolatedNodes = new BitSet();
-  private final Random random = new Random(1);
+  private final Random random =
+      new Random(1) {
+        @Override
+        public int nextInt(int bound) {
+          return termIncrementsEqual && bound == 1 << 20 ? 0 : super.nextInt(bound);
+        }
+      };
   private final List<Message> sentMessages = new ArrayList<>();
   private Predicate<Message> messageFilter = message -> true;
   private long timeMillis;
   private long sequence;
-  long wallClockOffsetMillis;
+
+  /** The id with which nodes are formatted and started. */
+  UUID clusterId = RaftNode.NO_CLUSTER_ID;
+
+  /** Makes every unconfirmed candidate draw the same increment, as two do once in 2^20 cases. */
+  boolean termIncrementsEqual;
 
   /** Formats and starts nodes 0 to {@code nodeCount - 1}; the first {@code voterCount} vote. */
   TestCluster(Path rootDirectory, RaftSettings settings, int voterCount, int nodeCount)
@@ -138,12 +155,14 @@ final class TestCluster implements AutoCloseable {
     return members.get(nodeId).node;
   }
 
-  /** Returns once the node has recovered or failed. */
-  Member startNode(int nodeId) {
-    return startNode(nodeId, StartMode.NORMAL);
+  Member startLostNode(int nodeId) throws IOException {
+    NodeDirectories.markLost(getDirectory(nodeId));
+    return startNode(nodeId);
   }
 
-  Member startNode(int nodeId, StartMode startMode) {
+  /** Returns once the node has recovered or failed. */
+  Member startNode(int nodeId) {
+
     Member member = new Member();
     ProtocolExecutor executor =
         new ProtocolExecutor() {
@@ -166,13 +185,12 @@ final class TestCluster implements AutoCloseable {
             createExecutor(() -> member.applyDelayMillis),
             () -> timeMillis,
             random,
-            this::sendMessage,
-            () -> START_UNIX_MILLIS + wallClockOffsetMillis + timeMillis);
+            this::sendMessage);
     member.node =
         RaftNode.startNode(
+            clusterId,
             nodeId,
             getDirectory(nodeId),
-            startMode,
             settings,
             environment,
             member.stateMachine,

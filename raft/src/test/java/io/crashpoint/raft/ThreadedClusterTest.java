@@ -23,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs every executor on a thread of its own, with snapshots small enough to race with appends. */
 class ThreadedClusterTest {
   private static final int COMMAND_COUNT = 300;
+  private static final int LATE_NODE = 3;
   private static final NodeSet VOTERS = NodeSet.of(0, 1, 2);
   private static final RaftSettings SETTINGS =
       new RaftSettings(512, 16, 20, 0, 8, 4, 50, 5000, 60_000, true);
@@ -42,8 +43,9 @@ class ThreadedClusterTest {
   @Test
   @Timeout(180)
   void lateNodeInstallsSnapshotAndServesEveryCommand() throws Exception {
-    startNode(0, StartMode.TRUSTED);
-    startNode(1, StartMode.TRUSTED);
+    for (int nodeId : VOTERS.toArray()) {
+      startNode(nodeId);
+    }
     byte[] expectedState = new byte[COMMAND_COUNT];
     new Random(1).nextBytes(expectedState);
     RaftNode leader = electLeader(0);
@@ -53,11 +55,11 @@ class ThreadedClusterTest {
     }
     results.forEach(CompletableFuture::join);
     leader.takeSnapshot().join();
-    startNode(2, StartMode.NORMAL);
+    startNode(LATE_NODE);
+    leader.addLearner(LATE_NODE).get(1, TimeUnit.MINUTES);
     lateNodeInstalled.get(1, TimeUnit.MINUTES);
-    leader.changeVoters(NodeSet.of(2)).get(1, TimeUnit.MINUTES);
-
-    assertThat(electLeader(2).executeQuery(new byte[0]).join()).isEqualTo(expectedState);
+    leader.changeVoters(NodeSet.of(0, 1, LATE_NODE)).get(1, TimeUnit.MINUTES);
+    assertThat(electLeader(LATE_NODE).executeQuery(new byte[0]).join()).isEqualTo(expectedState);
     assertThat(firstFailure).isNotDone();
   }
 
@@ -71,7 +73,7 @@ class ThreadedClusterTest {
     return node;
   }
 
-  private void startNode(int nodeId, StartMode startMode) throws IOException {
+  private void startNode(int nodeId) throws IOException {
     ScheduledExecutorService scheduler = createExecutor();
     ProtocolExecutor protocolExecutor =
         new ProtocolExecutor() {
@@ -108,7 +110,7 @@ class ThreadedClusterTest {
 
           @Override
           public void onInstallFinished(SnapshotMetadata metadata) {
-            if (nodeId == 2) {
+            if (nodeId == LATE_NODE) {
               lateNodeInstalled.complete(null);
             }
           }
@@ -124,13 +126,8 @@ class ThreadedClusterTest {
     nodes.put(
         nodeId,
         RaftNode.startNode(
-            nodeId,
-            dataDirectory,
-            startMode,
-            SETTINGS,
-            environment,
-            new AppendingStateMachine(),
-            listener));
+            nodeId, dataDirectory, SETTINGS, environment, new AppendingStateMachine(), listener));
+
     recovered.join();
   }
 

@@ -17,16 +17,18 @@ import com.fasterxml.jackson.databind.type.LogicalType;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.raft.Backups;
+import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The directory given as {@code --data}: {@code cluster.json}, {@code token}, {@code peer-key}, a
@@ -106,38 +108,20 @@ public record ClusterDirectory(Path path) {
         getConfigFile(), MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(config) + "\n");
   }
 
-  /**
-   * Returns the directory of {@code nodeId}, and refuses one of another cluster. A cluster's id is
-   * a hash of its peer key. A directory without an id, such as an empty one, gets that of this
-   * cluster.
-   */
-  public Path prepareNodeDirectory(int nodeId, AccessToken peerKey) throws IOException {
-    Path nodeDirectory = PrivateDirectories.createDirectory(getNodeDirectory(nodeId));
-    Path idFile = nodeDirectory.resolve("cluster-id");
-    byte[] clusterId = Hmac.computeHmac(peerKey, "cluster-id".getBytes(StandardCharsets.UTF_8));
-    String expectedLine = "1 " + HexFormat.of().formatHex(clusterId);
-    if (Files.notExists(idFile)) {
-      AtomicFiles.replaceFile(idFile, expectedLine + "\n");
-    } else if (!Files.readString(idFile, StandardCharsets.ISO_8859_1)
-        .strip()
-        .equals(expectedLine)) {
-      throw new IllegalArgumentException(
-          nodeDirectory
-              + " belongs to another cluster: its cluster-id does not match "
-              + getPeerKeyFile()
-              + ". Restore this cluster's files, or start without the node directory. If you"
-              + " changed this cluster's peer-key, delete "
-              + idFile);
-    }
-    return nodeDirectory;
+  /** Returns the cluster's id. */
+  public UUID readClusterId() throws IOException {
+    return ClusterIdentity.getClusterId(readConfig(), AccessToken.readFile(getPeerKeyFile()));
   }
 
   /**
-   * Creates a new cluster. This is the only code that formats a node, and it does so with a new
-   * peer key, so no formatted node can join a cluster that has already run. The file {@code
+   * Creates a new cluster. This is the only code that formats a node, and it does so with a new id
+   * and peer key, so no formatted node can join a cluster that has already run. The file {@code
    * creation-in-progress} exists meanwhile, and lets a repetition delete an interrupted attempt.
+   *
+   * @param backupFile the history with which the voters start. The cluster then also gets a new
+   *     token, which a surviving node of the earlier cluster refuses
    */
-  public void createCluster(ClusterConfig config) throws IOException {
+  public void createCluster(ClusterConfig config, @Nullable Path backupFile) throws IOException {
     Path progressFile = path.resolve("creation-in-progress");
     List<Path> nodeDirectories =
         IntStream.range(0, io.crashpoint.trace.NodeSet.MAX_NODE_COUNT)
@@ -146,6 +130,7 @@ public record ClusterDirectory(Path path) {
     if (!Files.exists(progressFile)) {
       requireAbsent(List.of(getConfigFile(), getPeerKeyFile(), getTraceDirectory()));
       requireAbsent(nodeDirectories);
+      requireAbsent(backupFile == null ? List.of() : List.of(getTokenFile()));
     }
     Files.createDirectories(path);
     try (FileChannel channel =
@@ -164,19 +149,27 @@ public record ClusterDirectory(Path path) {
         }
       }
       Files.deleteIfExists(getPeerKeyFile());
-      writeClusterFiles(config);
+      if (backupFile != null) {
+        Files.deleteIfExists(getTokenFile());
+      }
+      writeClusterFiles(config, backupFile);
       Files.delete(progressFile);
     }
   }
 
-  private void writeClusterFiles(ClusterConfig config) throws IOException {
+  private void writeClusterFiles(ClusterConfig config, @Nullable Path backupFile)
+      throws IOException {
     AccessToken.readOrCreateFile(getTokenFile());
-    AccessToken peerKey = AccessToken.readOrCreateFile(getPeerKeyFile());
+    UUID clusterId =
+        ClusterIdentity.getClusterId(config, AccessToken.readOrCreateFile(getPeerKeyFile()));
+    NodeSet voters = NodeNames.parseNames(config.initialVoters());
     for (int nodeId : config.getAddresses().keySet()) {
-      RaftNode.formatStorage(
-          nodeId,
-          prepareNodeDirectory(nodeId, peerKey),
-          NodeNames.parseNames(config.initialVoters()));
+      Path nodeDirectory = PrivateDirectories.createDirectory(getNodeDirectory(nodeId));
+      if (backupFile != null && voters.contains(nodeId)) {
+        Backups.restoreBackup(backupFile, clusterId, nodeId, nodeDirectory, voters);
+      } else {
+        RaftNode.formatStorage(clusterId, nodeId, nodeDirectory, voters);
+      }
     }
     writeConfig(config);
   }

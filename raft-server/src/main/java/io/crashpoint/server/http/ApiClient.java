@@ -34,13 +34,23 @@ public final class ApiClient {
 
   public HttpResponse<String> sendRequest(String method, String url, String body, Duration timeout)
       throws IOException, InterruptedException {
+    return sendRequest(method, url, body, timeout, HttpResponse.BodyHandlers.ofString());
+  }
+
+  <T> HttpResponse<T> sendRequest(
+      String method,
+      String url,
+      String body,
+      Duration timeout,
+      HttpResponse.BodyHandler<T> bodyHandler)
+      throws IOException, InterruptedException {
     return client.send(
         HttpRequest.newBuilder(URI.create(url))
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .header("Authorization", token.formatHeader())
             .timeout(timeout)
             .build(),
-        HttpResponse.BodyHandlers.ofString());
+        bodyHandler);
   }
 
   /** Returns the status of the node at {@code address}, or null if it is down or recovering. */

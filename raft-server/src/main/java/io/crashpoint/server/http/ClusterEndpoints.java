@@ -67,6 +67,7 @@ final class ClusterEndpoints {
   private ApiResponse describeStatus(NodeStatus status) {
     ObjectNode json =
         ApiResponse.createObject()
+            .put("cluster_id", node.getClusterId().toString())
             .put("node", NodeNames.formatName(status.nodeId()))
             .put("role", status.role().name().toLowerCase(Locale.ROOT))
             .put(

@@ -34,6 +34,7 @@ public final class HttpApi {
 
   private final KeyEndpoints keys;
   private final ClusterEndpoints cluster;
+  private final BackupEndpoints backups;
   private final LeaderForwarder forwarder;
 
   public HttpApi(
@@ -43,6 +44,7 @@ public final class HttpApi {
       IntFunction<@Nullable ForwardingProofs> proofsOfPeer) {
     keys = new KeyEndpoints(node);
     cluster = new ClusterEndpoints(node, addresses);
+    backups = new BackupEndpoints(node.getRaftNode());
     forwarder = new LeaderForwarder(nodeId, node.getRaftNode(), addresses, proofsOfPeer);
   }
 
@@ -92,15 +94,19 @@ public final class HttpApi {
           .exceptionallyCompose(HttpApi::describeOverload);
     }
     rejectParameters(parameters);
+    if (request.method().equals("GET") && path.startsWith(BackupEndpoints.PATH + "/")) {
+      return backups.readChunk(path.substring(BackupEndpoints.PATH.length() + 1));
+    }
     return switch (request.method() + " " + path) {
       case "GET /v1/status" -> cluster.getStatus();
       case "PUT /v1/voters" -> cluster.changeVoters(request.body());
       case "POST /v1/snapshot" -> cluster.takeSnapshot();
+      case "POST " + BackupEndpoints.PATH -> backups.openBackup();
       default ->
           throw new ApiException(
               400,
               "unknown endpoint; expected GET, PUT or DELETE /v1/keys/KEY, GET /v1/status,"
-                  + " PUT /v1/voters or POST /v1/snapshot");
+                  + " PUT /v1/voters, POST /v1/snapshot or POST /v1/backups");
     };
   }
 

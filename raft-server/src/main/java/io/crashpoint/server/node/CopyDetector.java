@@ -1,6 +1,6 @@
 package io.crashpoint.server.node;
 
-import io.crashpoint.raft.StartMode;
+import io.crashpoint.raft.NodeDirectories;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Detects that a node directory was restored by copying files. No program can set a file's change
@@ -21,16 +22,13 @@ import org.jspecify.annotations.Nullable;
  * crash the state names a marker that has not changed since.
  */
 public final class CopyDetector {
-  /**
-   * {@code copied} is set from the detection or declaration of a copy until the node is confirmed.
-   */
+  /** Only release 0.4.0 set {@code copied}: from the detection of a copy until its confirmation. */
   private record State(int markerIndex, long changeTimeNanos, boolean copied) {}
 
   private final Path nodeDirectory;
   private final Path stateFile;
   private final boolean newCopy;
   private @Nullable State savedState;
-  private volatile boolean copied;
 
   /** Inspects {@code nodeDirectory}, and changes nothing. */
   public CopyDetector(Path nodeDirectory) throws IOException {
@@ -38,34 +36,23 @@ public final class CopyDetector {
     stateFile = nodeDirectory.resolve("marker-state");
     savedState = readState();
     newCopy = savedState != null && !matchesMarker(savedState);
-    copied = newCopy || (savedState != null && savedState.copied());
   }
 
-  /** Returns the origin for the trace. A copy may be current, so it excuses no lost data. */
+  /** Returns the origin for the trace. A copy may be current, so it exempts no lost data. */
   public Event.DiskOrigin getDiskOrigin() {
     return newCopy ? Event.DiskOrigin.UNKNOWN : Event.DiskOrigin.RETAINED;
   }
 
-  /**
-   * Returns the mode for the options {@code --restored} and {@code --trust-disk}. The next renewal
-   * saves a restored mode.
-   */
-  public StartMode chooseStartMode(boolean restored, boolean diskTrusted) {
-    if (restored) {
-      copied = true;
+  /** Must precede the first renewal, which erases the evidence. The node must not be running. */
+  public void markCopyAsLost() throws IOException {
+    boolean copied = newCopy || (savedState != null && savedState.copied());
+    if (copied && NodeDirectories.findClusterId(nodeDirectory) != null) {
+      NodeDirectories.markLost(nodeDirectory);
+      LoggerFactory.getLogger(CopyDetector.class)
+          .warn(
+              "the files in {} were copied, or their owner or mode changed; this node is lost until it catches up. If a majority of the voters is lost, stop all nodes, and run `crashpoint cluster export` and `cluster init --from`",
+              nodeDirectory);
     }
-    if (!diskTrusted) {
-      return copied ? StartMode.RESTORED : StartMode.NORMAL;
-    }
-    if (copied && !restored) {
-      throw new IllegalArgumentException(
-          "--trust-disk is refused: the files in "
-              + nodeDirectory
-              + " were copied, or their owner or mode changed, so they may lack acknowledged"
-              + " writes. Start without the option to catch up from the other voters, or add"
-              + " --restored to accept that loss");
-    }
-    return StartMode.TRUSTED;
   }
 
   /**
@@ -78,16 +65,8 @@ public final class CopyDetector {
     }
     int markerIndex = savedState == null ? 0 : 1 - savedState.markerIndex();
     StateFiles.writeLine(getMarkerFile(markerIndex), "");
-    writeState(new State(markerIndex, readChangeTime(getMarkerFile(markerIndex)), copied));
+    writeState(new State(markerIndex, readChangeTime(getMarkerFile(markerIndex)), false));
     StateFiles.writeLine(getMarkerFile(1 - markerIndex), "");
-  }
-
-  /** Records that the node has caught up, or that the operator trusts the copy. */
-  void confirmStorage() throws IOException {
-    if (copied) {
-      copied = false;
-      renewMarkers();
-    }
   }
 
   private boolean matchesMarker(State state) throws IOException {

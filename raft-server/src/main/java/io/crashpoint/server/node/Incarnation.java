@@ -36,7 +36,7 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
     TracePosition stored = TracePosition.readFile(getPositionFile(nodeDirectory));
     boolean formatted = Files.exists(nodeDirectory.resolve("hard-state"));
     Event.DiskOrigin origin = assumedOrigin;
-    if (assumedOrigin == Event.DiskOrigin.REPLACED || !formatted) {
+    if (!formatted) {
       origin = Event.DiskOrigin.REPLACED;
     } else if (stored.isBefore(traced)) {
       origin = Event.DiskOrigin.ROLLED_BACK;

@@ -4,7 +4,6 @@ import io.crashpoint.raft.Message;
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
-import io.crashpoint.raft.StartMode;
 import io.crashpoint.server.config.MemoryLimits;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.target.Command;
@@ -17,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +34,7 @@ public final class KeyValueNode {
 
   private final Semaphore messageCapacity;
   private final CompletableFuture<Throwable> failure = new CompletableFuture<>();
-  private final Semaphore portBound = new Semaphore(0);
+  private final UUID clusterId;
   private final TraceRecorder recorder;
   private final ProtocolExecutor protocolExecutor;
   private final KeyValueStore store;
@@ -44,18 +44,16 @@ public final class KeyValueNode {
 
   /** Starts recovery from {@code nodeDirectory}, which is never formatted here. */
   public KeyValueNode(
+      UUID clusterId,
       int nodeId,
       Path nodeDirectory,
-      StartMode startMode,
-      CopyDetector copyDetector,
       ServerSettings settings,
       MemoryLimits limits,
       TraceRecorder recorder,
       PeerSender sender) {
     this.recorder = recorder;
     protocolExecutor = new SerialExecutor("protocol", failure::complete);
-    // The wait for a newer backup must not run out before that node can connect.
-    protocolExecutor.execute(portBound::acquireUninterruptibly);
+    this.clusterId = clusterId;
     this.limits = limits;
     transferInterval =
         Duration.ofMillis(TRANSFER_ELECTION_TIMEOUTS * settings.electionTimeoutMillis());
@@ -80,19 +78,18 @@ public final class KeyValueNode {
             });
     raftNode =
         RaftNode.startNode(
+            clusterId,
             nodeId,
             nodeDirectory,
-            startMode,
             settings.createRaftSettings().withMaxBacklogBytes(limits.getBacklogBytes()),
             environment,
             store,
             new StorageLoggingListener(
-                new RecordingObserver(recorder, failure), store.getStateMachine(), copyDetector));
+                new RecordingObserver(recorder, failure), store.getStateMachine()));
   }
 
-  /** Lets the recovery proceed. */
-  public void reportPortBound() {
-    portBound.release();
+  public UUID getClusterId() {
+    return clusterId;
   }
 
   public RaftNode getRaftNode() {
@@ -128,9 +125,12 @@ public final class KeyValueNode {
       protocolExecutor.execute(
           () -> {
             messageCapacity.release(byteCount + MESSAGE_OVERHEAD_BYTES);
-            recorder.recordEvent(
-                new Event.MessageReceived(
-                    messageId, message.senderId(), TraceConversions.convertMessage(message)));
+            // The trace is one cluster's. The library ignores the message of another.
+            if (message.clusterId().equals(clusterId)) {
+              recorder.recordEvent(
+                  new Event.MessageReceived(
+                      messageId, message.senderId(), TraceConversions.convertMessage(message)));
+            }
             raftNode.receiveMessage(message);
           });
     }

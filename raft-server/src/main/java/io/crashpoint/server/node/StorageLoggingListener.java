@@ -5,9 +5,9 @@ import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.targets.raft.ObservingListener;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,32 +15,34 @@ import org.slf4j.LoggerFactory;
 final class StorageLoggingListener extends ObservingListener {
   private static final Logger LOG = LoggerFactory.getLogger(StorageLoggingListener.class);
 
-  private final CopyDetector copyDetector;
+  private @Nullable UUID lastLoggedClusterId;
   private List<NodeSet> lastLoggedVoters = List.of();
 
-  StorageLoggingListener(
-      NodeObserver observer, KeyValueStateMachine stateMachine, CopyDetector copyDetector) {
+  StorageLoggingListener(NodeObserver observer, KeyValueStateMachine stateMachine) {
     super(observer, stateMachine);
-    this.copyDetector = copyDetector;
   }
 
   @Override
   public void onCatchUpStarted() {
     LOG.warn(
-        "the data directory may be an older copy; this node is lost until it catches up. If a"
-            + " majority of the voters is lost, start those nodes once with --restored"
-            + " --trust-disk, which loses the writes that their directories lack");
+        "a peer proved that the directory is an older copy; this node is lost until it catches up");
   }
 
   @Override
   public void onStorageConfirmed() {
-    // This blocks once after a restore. A later write would let a confirmed node restart as lost.
-    try {
-      copyDetector.confirmStorage();
-    } catch (IOException exception) {
-      throw new UncheckedIOException(exception);
-    }
+
     LOG.info("storage is confirmed; this node counts in majorities");
+  }
+
+  @Override
+  public void onForeignMessage(UUID clusterId, int senderId) {
+    if (!clusterId.equals(lastLoggedClusterId)) {
+      lastLoggedClusterId = clusterId;
+      LOG.warn(
+          "ignoring node {}: it has this peer-key, but the cluster_id {}",
+          NodeNames.formatName(senderId),
+          clusterId);
+    }
   }
 
   @Override
@@ -51,7 +53,7 @@ final class StorageLoggingListener extends ObservingListener {
       LOG.warn(
           "waiting for more voters: the storage of {} is not confirmed since their start and may be"
               + " an older copy, so a bare majority cannot elect a leader. Start or reconnect {}."
-              + " If that is impossible, restart the unconfirmed nodes once with --trust-disk",
+              + " If a machine cannot return, start its node elsewhere with no directory",
           NodeNames.formatNames(unconfirmedVoters),
           NodeNames.formatNames(missingVoters));
     }

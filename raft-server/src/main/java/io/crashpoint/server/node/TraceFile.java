@@ -11,6 +11,7 @@ import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +22,7 @@ final class TraceFile {
   private final TraceDirectoryWriter writer;
   private final Path positionFile;
   private final TracePosition initialPosition;
+  private final FileStore fileStore;
   private long remainingBytes;
 
   TraceFile(int nodeId, ClusterConfig config, Path traceDirectory) throws IOException {
@@ -31,8 +33,13 @@ final class TraceFile {
     if (Files.notExists(positionFile)) {
       new TracePosition(writer.findLastIncarnation(nodeId), 0).writeFile(positionFile);
     }
+    fileStore = Files.getFileStore(traceDirectory);
     initialPosition = TracePosition.readFile(positionFile);
     remainingBytes = config.settings().traceLimitBytes() - measureTraceBytes(traceDirectory, name);
+  }
+
+  boolean isOnFileSystem(FileStore otherStore) {
+    return fileStore.equals(otherStore);
   }
 
   TracePosition getInitialPosition() {

@@ -4,6 +4,8 @@ import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.trace.Event;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -64,11 +66,15 @@ public final class TraceRecorder {
                 () -> new TraceFile(nodeId, config, traceDirectory),
                 START_TIMEOUT,
                 "running without a trace");
+    // A volume snapshot rolls the storage and such a trace back together, which leaves no evidence.
+    FileStore nodeStore = Files.getFileStore(nodeDirectory);
     Incarnation incarnation =
         Incarnation.countStart(
             nodeDirectory,
             file == null ? TracePosition.NONE : file.getInitialPosition(),
-            assumedOrigin,
+            file != null && file.isOnFileSystem(nodeStore)
+                ? Event.DiskOrigin.UNKNOWN
+                : assumedOrigin,
             Instant.now());
     if (file == null) {
       TraceRecorder recorder = new TraceRecorder(List::size);

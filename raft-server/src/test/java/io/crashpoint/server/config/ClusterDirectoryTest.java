@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,7 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ClusterDirectoryTest {
   private static final ClusterConfig CONFIG =
       new ClusterConfig(
-          1,
+          2,
+          new UUID(1, 2),
           List.of("A"),
           new TreeMap<>(Map.of("A", "127.0.0.1:7001", "B", "[::1]:7002")),
           ServerSettings.DEFAULTS);
@@ -29,7 +31,7 @@ class ClusterDirectoryTest {
   @BeforeEach
   void createCluster(@TempDir Path path) throws IOException {
     directory = new ClusterDirectory(path);
-    directory.createCluster(CONFIG);
+    directory.createCluster(CONFIG, null);
     text = Files.readString(directory.getConfigFile());
   }
 
@@ -43,7 +45,9 @@ class ClusterDirectoryTest {
 
   @ParameterizedTest
   @CsvSource({
-    "'\"version\" : 1', '\"version\" : 2', version is 2",
+    "'\"version\" : 2', '\"version\" : 3', version is 3",
+    "0001-0000-000000000002, 0000-0000-000000000000, cluster_id is missing or zero",
+    "0001-0000-000000000002, x, UUID",
     "retained_entries, retained, retained_entries",
     ":7001, :70001, is not HOST:PORT",
     "'\"B\"', '\"a\"', repeats a name",
@@ -54,7 +58,7 @@ class ClusterDirectoryTest {
     "': 2048', ': \"\"', empty String",
     "': 2048', ': null', null",
     "'\"BINARY\"', 1, TraceEncoding",
-    "'\"version\" : 1,', '', version",
+    "'\"version\" : 2,', '', version",
   })
   void namesCauseOfInvalidFile(String original, String replacement, String expectedMessage)
       throws IOException {
@@ -79,7 +83,7 @@ class ClusterDirectoryTest {
   void repeatsInterruptedCreationWithNewPeerKey() throws IOException {
     String firstKey = Files.readString(directory.getPeerKeyFile());
     Files.move(directory.getConfigFile(), directory.path().resolve("creation-in-progress"));
-    directory.createCluster(CONFIG);
+    directory.createCluster(CONFIG, null);
     assertThat(directory.readConfig()).isEqualTo(CONFIG);
     assertThat(Files.readString(directory.getPeerKeyFile())).isNotEqualTo(firstKey);
     assertThat(directory.path().resolve("creation-in-progress")).doesNotExist();
@@ -89,7 +93,7 @@ class ClusterDirectoryTest {
   void neverDeletesNodeThatHasRun() throws IOException {
     Files.move(directory.getConfigFile(), directory.path().resolve("creation-in-progress"));
     Files.writeString(directory.getNodeDirectory(1).resolve("incarnation"), "1 1");
-    assertThatThrownBy(() -> directory.createCluster(CONFIG))
+    assertThatThrownBy(() -> directory.createCluster(CONFIG, null))
         .hasMessageContaining("already exists");
     assertThat(directory.getNodeDirectory(0).resolve("hard-state")).exists();
   }
@@ -99,7 +103,7 @@ class ClusterDirectoryTest {
     Files.delete(directory.getConfigFile());
     Files.delete(directory.getPeerKeyFile());
     Files.move(directory.getNodeDirectory(0), directory.path().resolve("lost"));
-    assertThatThrownBy(() -> directory.createCluster(CONFIG))
+    assertThatThrownBy(() -> directory.createCluster(CONFIG, null))
         .hasMessageContaining("already exists");
     assertThat(directory.getNodeDirectory(0)).doesNotExist();
   }

@@ -34,7 +34,7 @@ class LeaderForwarderTest {
       int status, String expectedMessage, @TempDir Path path) throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       var nodes = new TreeMap<>(Map.of("B", "127.0.0.1:" + listener.getLocalPort()));
-      var config = new ClusterConfig(1, List.of("B"), nodes, ServerSettings.DEFAULTS);
+      var config = new ClusterConfig(1, null, List.of("B"), nodes, ServerSettings.DEFAULTS);
       var addresses = new AddressResolver(new ClusterDirectory(path), config);
       var node =
           (RaftNode)
@@ -70,7 +70,7 @@ class LeaderForwarderTest {
   void sendsNothingToListenerWithoutPeerKey(@TempDir Path path) throws Exception {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       var nodes = new TreeMap<>(Map.of("B", "127.0.0.1:" + listener.getLocalPort()));
-      var config = new ClusterConfig(1, List.of("B"), nodes, ServerSettings.DEFAULTS);
+      var config = new ClusterConfig(1, null, List.of("B"), nodes, ServerSettings.DEFAULTS);
       var addresses = new AddressResolver(new ClusterDirectory(path), config);
       var forwarder = new LeaderForwarder(0, null, addresses, peerId -> null);
       var request = new ApiRequest("PUT", "/v1/keys/key", new byte[0], false);

@@ -55,6 +55,7 @@ class PeerConnectionsTest {
       var config =
           new ClusterConfig(
               1,
+              null,
               List.of("B"),
               new TreeMap<>(Map.of("B", "127.0.0.1:" + listener.getLocalPort())),
               ServerSettings.DEFAULTS);

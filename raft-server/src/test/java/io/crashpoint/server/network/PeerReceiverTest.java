@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -109,13 +110,13 @@ class PeerReceiverTest {
     ByteBuffer message =
         MessageCodec.encodeMessage(
             new Message(
+                new UUID(1, 2),
                 senderId,
                 RECEIVER,
                 1,
                 StorageStamp.UNKNOWN,
                 StorageStamp.UNKNOWN,
                 StorageStatus.CONFIRMED,
-                Message.MINOR_VERSION,
                 body));
     return ByteBuffer.allocate(Long.BYTES + message.remaining()).putLong(7).put(message).array();
   }

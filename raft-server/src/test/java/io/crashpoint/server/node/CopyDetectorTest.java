@@ -3,18 +3,18 @@ package io.crashpoint.server.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.raft.StartMode;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyDetectorTest {
   private static final List<String> FILE_NAMES = List.of("marker-0", "marker-1", "marker-state");
@@ -26,8 +26,10 @@ class CopyDetectorTest {
   @BeforeEach
   void createBackup() throws Exception {
     node = Files.createDirectory(directory.resolve("node"));
-    backup = Files.createDirectory(directory.resolve("backup"));
-    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
+    backup = directory.resolve("backup");
+    RaftNode.formatStorage(0, node, NodeSet.of(0));
+    RaftNode.formatStorage(0, backup, NodeSet.of(0));
+    assertThat(isMarkedLostAtStart(node)).isFalse();
     // Exceeds the granularity of the kernel's file times.
     Thread.sleep(20);
     copyFiles(node, backup, FILE_NAMES);
@@ -36,50 +38,9 @@ class CopyDetectorTest {
   @Test
   void acceptsRestartRenameAndInterruptedRenewal() throws IOException {
     Files.writeString(node.resolve("marker-1"), "\n");
-    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
-    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
-    assertThat(startNode(Files.move(node, directory.resolve("moved")))).isEqualTo(StartMode.NORMAL);
-  }
-
-  @Test
-  void treatsCopyAsRestoredUntilConfirmed() throws IOException {
-    assertThat(new CopyDetector(backup).getDiskOrigin()).isEqualTo(Event.DiskOrigin.UNKNOWN);
-    assertThat(startNode(backup)).isEqualTo(StartMode.RESTORED);
-    assertThat(startNode(backup)).isEqualTo(StartMode.RESTORED);
-
-    CopyDetector detector = new CopyDetector(backup);
-    assertThat(detector.getDiskOrigin()).isEqualTo(Event.DiskOrigin.RETAINED);
-    assertThatThrownBy(() -> detector.chooseStartMode(false, true))
-        .hasMessageContaining("--restored");
-    assertThat(detector.chooseStartMode(true, true)).isEqualTo(StartMode.TRUSTED);
-    detector.confirmStorage();
-    assertThat(startNode(backup)).isEqualTo(StartMode.NORMAL);
-  }
-
-  /** Expected failure (storage-error-forgets-restored-mode): the mode must be RESTORED. */
-  @Test
-  void keepsRestoredOptionAfterWriteError() throws IOException {
-    Path unusedMarker = node.resolve("marker-1");
-    Files.delete(unusedMarker);
-    Files.createDirectory(unusedMarker);
-    CopyDetector detector = new CopyDetector(node);
-    detector.chooseStartMode(true, false);
-    assertThatThrownBy(detector::renewMarkers).isInstanceOf(IOException.class);
-    Files.delete(unusedMarker);
-
-    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void savesRestoredOptionUntilConfirmed(boolean diskTrusted) throws IOException {
-    CopyDetector detector = new CopyDetector(node);
-    detector.chooseStartMode(true, diskTrusted);
-    detector.renewMarkers();
-    assertThat(startNode(node)).isEqualTo(StartMode.RESTORED);
-
-    new CopyDetector(node).confirmStorage();
-    assertThat(startNode(node)).isEqualTo(StartMode.NORMAL);
+    assertThat(isMarkedLostAtStart(node)).isFalse();
+    assertThat(isMarkedLostAtStart(node)).isFalse();
+    assertThat(isMarkedLostAtStart(Files.move(node, directory.resolve("moved")))).isFalse();
   }
 
   @Test
@@ -88,13 +49,40 @@ class CopyDetectorTest {
     running.renewMarkers();
     copyFiles(backup, node, List.of("marker-state"));
     assertThatThrownBy(running::renewMarkers).hasMessageContaining("while the node was running");
-    assertThat(startNode(node)).isEqualTo(StartMode.RESTORED);
+    assertThat(isMarkedLostAtStart(node)).isTrue();
   }
 
-  private static StartMode startNode(Path nodeDirectory) throws IOException {
+  @Test
+  void marksCopyAsLostOnce() throws IOException {
+    assertThat(new CopyDetector(backup).getDiskOrigin()).isEqualTo(Event.DiskOrigin.UNKNOWN);
+    assertThat(isMarkedLostAtStart(backup)).isTrue();
+    assertThat(new CopyDetector(backup).getDiskOrigin()).isEqualTo(Event.DiskOrigin.RETAINED);
+  }
+
+  @Test
+  void keepsEvidenceAfterWriteError() throws IOException {
+    Path obstacle = Files.createDirectories(backup.resolve("hard-state.tmp/file"));
+    assertThatThrownBy(() -> isMarkedLostAtStart(backup)).isInstanceOf(IOException.class);
+    Files.delete(obstacle);
+
+    assertThat(isMarkedLostAtStart(backup)).isTrue();
+  }
+
+  @Test
+  void marksUnconfirmedCopyOfRelease040AsLost() throws IOException {
+    Path stateFile = node.resolve("marker-state");
+    Files.writeString(stateFile, Files.readString(stateFile).replace(" 0\n", " 1\n"));
+
+    assertThat(isMarkedLostAtStart(node)).isTrue();
+  }
+
+  /** Only the mark changes the hard state of a stopped node. */
+  private static boolean isMarkedLostAtStart(Path nodeDirectory) throws IOException {
+    byte[] hardState = Files.readAllBytes(nodeDirectory.resolve("hard-state"));
     CopyDetector detector = new CopyDetector(nodeDirectory);
+    detector.markCopyAsLost();
     detector.renewMarkers();
-    return detector.chooseStartMode(false, false);
+    return !Arrays.equals(hardState, Files.readAllBytes(nodeDirectory.resolve("hard-state")));
   }
 
   private static void copyFiles(Path source, Path target, List<String> names) throws IOException {

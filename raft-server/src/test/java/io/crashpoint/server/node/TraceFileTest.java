@@ -142,6 +142,6 @@ class TraceFileTest {
   private TraceFile openFile(long limitBytes) throws IOException {
     var settings = new ServerSettings(100, 1000, 0, 0, 0, TraceEncoding.NDJSON, limitBytes);
     return new TraceFile(
-        0, new ClusterConfig(1, List.of("A"), new TreeMap<>(), settings), traceDirectory);
+        0, new ClusterConfig(1, null, List.of("A"), new TreeMap<>(), settings), traceDirectory);
   }
 }

@@ -81,24 +81,19 @@ class TraceRecorderTest {
 
   @ParameterizedTest
   @CsvSource({
-    "true, 0, 0, false, 1, RETAINED",
-    "true, 4, 4, false, 5, RETAINED",
-    "true, 3, 4, true, 220924800, REPLACED",
-    "true, 4, 4, true, 220924800, REPLACED",
-    "true, 4, 0, true, 220924800, REPLACED",
-    "true, 300000000, 0, true, 300000001, REPLACED",
-    "true, 3, 4, false, 220924800, ROLLED_BACK",
-    "true, 3, 300000000, false, 300000001, ROLLED_BACK",
-    "false, 0, 300000000, false, 300000001, REPLACED",
-    "true, 4, 0, false, 220924800, UNKNOWN",
-    "false, 0, 4, false, 220924800, REPLACED",
-    "false, 0, 0, false, 220924800, REPLACED",
+    "true, 0, 0, 1, RETAINED",
+    "true, 4, 4, 5, RETAINED",
+    "true, 3, 4, 220924800, ROLLED_BACK",
+    "true, 3, 300000000, 300000001, ROLLED_BACK",
+    "false, 0, 300000000, 300000001, REPLACED",
+    "true, 4, 0, 220924800, UNKNOWN",
+    "false, 0, 4, 220924800, REPLACED",
+    "false, 0, 0, 220924800, REPLACED",
   })
   void numbersIncarnationAndInfersDiskOrigin(
       boolean formatted,
       int storedNumber,
       int tracedNumber,
-      boolean restored,
       int expectedNumber,
       Event.DiskOrigin expectedOrigin)
       throws IOException {
@@ -108,10 +103,7 @@ class TraceRecorderTest {
     }
     assertThat(
             Incarnation.countStart(
-                directory,
-                new TracePosition(tracedNumber, 0),
-                restored ? Event.DiskOrigin.REPLACED : Event.DiskOrigin.RETAINED,
-                NOW))
+                directory, new TracePosition(tracedNumber, 0), Event.DiskOrigin.RETAINED, NOW))
         .isEqualTo(new Incarnation(expectedNumber, expectedOrigin));
   }
 

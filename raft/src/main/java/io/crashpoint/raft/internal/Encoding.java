@@ -7,6 +7,7 @@ import io.crashpoint.raft.SnapshotMetadata;
 import io.crashpoint.raft.StorageStamp;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,6 +21,7 @@ public final class Encoding {
   private static final byte CONFIGURATION_CHANGE = 2;
   private static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES + 1;
 
+  public static final int CLUSTER_ID_BYTES = 2 * Long.BYTES;
   public static final int STAMP_BYTES = 3 * Long.BYTES + 1;
 
   private Encoding() {}
@@ -61,6 +63,14 @@ public final class Encoding {
       throw new IllegalArgumentException(
           "format version is " + version + ", expected " + expectedVersion);
     }
+  }
+
+  public static void putClusterId(ByteBuffer buffer, UUID clusterId) {
+    buffer.putLong(clusterId.getMostSignificantBits()).putLong(clusterId.getLeastSignificantBits());
+  }
+
+  public static UUID getClusterId(ByteBuffer buffer) {
+    return new UUID(buffer.getLong(), buffer.getLong());
   }
 
   public static void putBoolean(ByteBuffer buffer, boolean value) {

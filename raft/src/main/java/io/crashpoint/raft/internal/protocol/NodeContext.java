@@ -3,15 +3,15 @@ package io.crashpoint.raft.internal.protocol;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftListener;
 import io.crashpoint.raft.RaftSettings;
-import io.crashpoint.raft.StartMode;
 import io.crashpoint.raft.internal.NodeExecutors;
 import io.crashpoint.raft.internal.storage.NodeStorage;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** The collaborators that stay the same for the lifetime of a node. */
 record NodeContext(
+    UUID clusterId,
     int nodeId,
-    StartMode startMode,
     RaftSettings settings,
     RaftEnvironment environment,
     NodeExecutors executors,

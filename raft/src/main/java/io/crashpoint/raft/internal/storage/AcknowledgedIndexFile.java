@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  * <p>A file of version 1 has one slot. The first save replaces it.
  */
 final class AcknowledgedIndexFile {
-  /** There is no file, as in a directory of a release before 0.4.0. */
+  /** There is no file, as in a directory of a release before 0.4.0, or one marked as lost. */
   static final long ABSENT = -1;
 
   /** A slot is torn or damaged. */
   static final long UNREADABLE = -2;
 
-  private static final String FILE_NAME = "acknowledged-index";
+  static final String FILE_NAME = "acknowledged-index";
   private static final int MAGIC = 0x43504149;
   private static final int VERSION = 2;
   private static final int SINGLE_SLOT_VERSION = 1;

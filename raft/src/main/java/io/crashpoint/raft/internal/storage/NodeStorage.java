@@ -2,17 +2,13 @@ package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftSettings;
-import io.crashpoint.raft.StartMode;
-import io.crashpoint.raft.internal.StopSignal;
 import io.crashpoint.raft.internal.TaskQueue;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
-import java.util.List;
+import java.nio.file.StandardOpenOption;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -20,7 +16,11 @@ import java.util.function.Consumer;
  * log/} and {@code snapshot/}.
  */
 public final class NodeStorage {
+  /** Exists while a format writes the history. Recovery deletes it like any temporary file. */
+  private static final String FORMAT_MARKER_NAME = "format" + StorageFiles.TEMPORARY_SUFFIX;
+
   private final StorageFiles files = new StorageFiles();
+  private final UUID clusterId;
   private final int nodeId;
   private final Path dataDirectory;
   private final Path logDirectory;
@@ -31,10 +31,16 @@ public final class NodeStorage {
   private final SnapshotStore snapshots;
 
   public NodeStorage(
-      int nodeId, Path directory, int segmentBytes, TaskQueue logQueue, TaskQueue snapshotQueue) {
+      UUID clusterId,
+      int nodeId,
+      Path directory,
+      int segmentBytes,
+      TaskQueue logQueue,
+      TaskQueue snapshotQueue) {
     if (nodeId < 0) {
       throw new IllegalArgumentException("nodeId " + nodeId + " is negative");
     }
+    this.clusterId = clusterId;
     this.nodeId = nodeId;
     this.logQueue = logQueue;
     dataDirectory = directory.toAbsolutePath();
@@ -51,35 +57,29 @@ public final class NodeStorage {
     snapshots = new SnapshotStore(files, snapshotQueue, snapshotDirectory);
   }
 
-  /** Writes an empty log and then the hard state, on the calling thread. */
-  public static void formatStorage(int nodeId, Path directory, NodeSet initialVoters)
-      throws IOException {
-    if (initialVoters.isEmpty()) {
-      throw new IllegalArgumentException("initialVoters is empty");
+  /**
+   * Prepares a directory without a hard state for its first history. A marker is durable before any
+   * of that history is written, so a repetition knows that it may delete what it finds.
+   */
+  void beginFormat() throws IOException {
+    Path marker = dataDirectory.resolve(FORMAT_MARKER_NAME);
+    boolean repeated = !StorageFiles.listFiles(dataDirectory, FORMAT_MARKER_NAME).isEmpty();
+    if (hardStateFile.isPresent() || (hasHistory() && !repeated)) {
+      throw new FileAlreadyExistsException(dataDirectory.toString(), null, "holds a node's files");
     }
-    Deque<Runnable> tasks = new ArrayDeque<>();
-    List<Exception> failures = new ArrayList<>();
-    TaskQueue queue = new TaskQueue(tasks::addLast, new StopSignal(failures::add));
-    NodeStorage storage = new NodeStorage(nodeId, directory, 1, queue, queue);
-    try {
-      storage.createDirectories();
-      storage.lockDirectory();
-      if (storage.hardStateFile.isPresent() || storage.hasHistory()) {
-        throw new FileAlreadyExistsException(directory.toString(), null, "holds a node's files");
-      }
-      queue.submitSteps(storage::syncParentDirectory, storage::prepareDirectories);
-      storage.log.resetLog(0, 0, () -> {});
-      storage.hardStateFile.saveState(
-          HardState.createInitial(nodeId, initialVoters, false), state -> {});
-      while (!tasks.isEmpty()) {
-        tasks.removeFirst().run();
-      }
-    } finally {
-      storage.closeFiles();
-    }
-    if (!failures.isEmpty()) {
-      throw new IOException("cannot format " + directory, failures.get(0));
-    }
+    deleteFiles(logDirectory, WriteAheadLog.SEGMENT_SUFFIX);
+    deleteFiles(snapshotDirectory, SnapshotStore.SNAPSHOT_SUFFIX);
+    logQueue.submitSteps(
+        this::syncParentDirectory,
+        this::prepareDirectories,
+        () -> files.openChannel(marker, StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+        () -> StorageFiles.syncDirectory(dataDirectory));
+  }
+
+  /** Writes the hard state, which makes the directory a node's. */
+  void finishFormat(HardState state) {
+    hardStateFile.saveState(state, savedState -> {});
+    logQueue.submitSteps(() -> prepareDirectory(dataDirectory));
   }
 
   public HardStateFile getHardStateFile() {
@@ -105,12 +105,16 @@ public final class NodeStorage {
 
   /** The second stage of recovery. */
   public void recoverHistory(
-      HardState hardState,
-      StartMode startMode,
-      RaftSettings settings,
-      Consumer<StoredHistory> onRecovered) {
-    new HistoryRecovery(logQueue, logDirectory, log, snapshots, hardState, startMode, settings)
+      HardState hardState, RaftSettings settings, Consumer<StoredHistory> onRecovered) {
+
+    new HistoryRecovery(logQueue, logDirectory, log, snapshots, hardState, settings)
         .recoverHistory(snapshots, onRecovered);
+  }
+
+  /** Reads the history without changing a file. */
+  void readHistory(HardState hardState, Consumer<StoredHistory> onRead) {
+    new HistoryRecovery(logQueue, logDirectory, log, snapshots, hardState, RaftSettings.DEFAULTS)
+        .readHistory(onRead);
   }
 
   /** Closes every open file. No step may be running. */
@@ -118,11 +122,15 @@ public final class NodeStorage {
     files.closeAllChannels();
   }
 
-  private void lockDirectory() throws IOException {
+  void lockDirectory() throws IOException {
     files.lockDirectory(dataDirectory);
   }
 
-  private void createDirectories() throws IOException {
+  void lockDirectoryForReading() throws IOException {
+    files.lockDirectoryForReading(dataDirectory);
+  }
+
+  void createDirectories() throws IOException {
     StorageFiles.createDirectories(logDirectory);
     StorageFiles.createDirectories(snapshotDirectory);
   }
@@ -138,8 +146,12 @@ public final class NodeStorage {
         () -> prepareDirectory(snapshotDirectory));
   }
 
-  private static void prepareDirectory(Path directory) throws IOException {
-    for (Path path : StorageFiles.listFiles(directory, StorageFiles.TEMPORARY_SUFFIX)) {
+  static void prepareDirectory(Path directory) throws IOException {
+    deleteFiles(directory, StorageFiles.TEMPORARY_SUFFIX);
+  }
+
+  static void deleteFiles(Path directory, String suffix) throws IOException {
+    for (Path path : StorageFiles.listFiles(directory, suffix)) {
       Files.delete(path);
     }
     StorageFiles.syncDirectory(directory);
@@ -165,9 +177,17 @@ public final class NodeStorage {
             "the hard state is missing; empty the directory to rejoin as a node that lost its disk");
       }
       syncParentDirectory();
-      return HardState.createInitial(nodeId, NodeSet.EMPTY, true);
+      return HardState.createInitial(clusterId, nodeId, NodeSet.EMPTY, true);
     }
     HardState state = hardStateFile.readState();
+    if (!state.clusterId().equals(clusterId)) {
+      throw new IOException(
+          dataDirectory
+              + " belongs to cluster "
+              + state.clusterId()
+              + ", not to cluster "
+              + clusterId);
+    }
     if (state.nodeId() != nodeId) {
       throw new IOException(
           dataDirectory + " belongs to node " + state.nodeId() + ", not to node " + nodeId);

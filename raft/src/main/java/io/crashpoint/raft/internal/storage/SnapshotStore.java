@@ -77,6 +77,11 @@ public final class SnapshotStore {
     return paths.isEmpty() ? null : new SnapshotReader(files, paths.get(paths.size() - 1));
   }
 
+  /** Some copy tools omit an empty directory. */
+  boolean isDirectoryMissing() {
+    return Files.notExists(directory);
+  }
+
   private Path getPath(long index) {
     return directory.resolve(StorageFiles.formatFileName(index, SNAPSHOT_SUFFIX));
   }

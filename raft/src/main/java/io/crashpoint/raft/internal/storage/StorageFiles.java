@@ -115,6 +115,22 @@ final class StorageFiles {
     }
   }
 
+  /** Like {@link #lockDirectory}, but admits other readers, and creates no file. */
+  void lockDirectoryForReading(Path directory) throws IOException {
+    try {
+      for (Path path : List.of(directory, directory.resolve(LOCK_FILE_NAME))) {
+        if (!Files.notExists(path)
+            && openChannel(path, StandardOpenOption.READ).tryLock(0, Long.MAX_VALUE, true)
+                == null) {
+          throw new IOException(
+              directory + " is in use by a node in another process; stop it first");
+        }
+      }
+    } catch (OverlappingFileLockException e) {
+      throw new IOException(directory + " is in use in this process", e);
+    }
+  }
+
   void closeChannel(@Nullable FileChannel channel) throws IOException {
     if (channel != null) {
       openChannels.remove(channel);

@@ -16,6 +16,11 @@ public record StoredHistory(
     return baseIndex + entries.size();
   }
 
+  /** The term of a compacted entry is unknown, but is at most that of the log's base. */
+  boolean containsEntry(long index, long term) {
+    return index < baseIndex ? term <= baseTerm : index <= getLastIndex() && getTerm(index) == term;
+  }
+
   long getTerm(long index) {
     return index == baseIndex ? baseTerm : entries.get((int) (index - baseIndex - 1)).term();
   }

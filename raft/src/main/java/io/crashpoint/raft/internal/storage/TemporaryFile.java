@@ -55,6 +55,10 @@ final class TemporaryFile {
     Files.move(temporaryPath, targetPath, StandardCopyOption.ATOMIC_MOVE);
   }
 
+  Path getPath() {
+    return temporaryPath;
+  }
+
   void deleteFile() throws IOException {
     files.closeChannel(channel);
     Files.deleteIfExists(temporaryPath);

@@ -10,11 +10,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 class HardStateTest {
   private static final HardState STATE =
       new HardState(
+          new UUID(-1, 2),
           1,
           NodeSet.of(0, 1, 2),
           7,

@@ -17,6 +17,7 @@ public final class LegacyDirectories {
     StorageStamp stamp = new StorageStamp(state.stamp().storageId(), 1, 1, false);
     HardState converted =
         new HardState(
+            state.clusterId(),
             state.nodeId(),
             state.initialVoters(),
             state.term(),

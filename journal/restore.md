@@ -1,0 +1,48 @@
+# A restore creates a new cluster
+
+## The problem
+
+Release 0.4.0 restored a group by starting its nodes with `StartMode.TRUSTED`. The running nodes then elected one of the backups,
+so timing decided which writes survived. That design caused 20 fixed bugs and 8 open ones. Each fix added a rule: terms from the wall
+clock, announcements of logs, stamps that were dropped at a fork. No generated run used a trusted start. A library that threw at
+every such start passed 3,479 runs, so testers found these bugs one by one.
+
+There was also a silent divergence. All three disks rolled back, the group committed a write, and one node returned on its abandoned
+disk. The states stayed `ac`, `ac` and `ab`, all confirmed, because the two histories had used the same term.
+
+etcd, Consul, dragonboat, TiKV and CockroachDB all choose the history before any node runs on it.
+
+## The design
+
+| Part | Why |
+|---|---|
+| A backup is a file, from a running leader or from stopped directories | No election chooses among backups, so a late, slow or deposed one cannot lose |
+| A restore formats every voter with that file and a new cluster id | Earlier restores, their stamps and their clocks belong to another cluster |
+| The library keeps the id in `hard-state` and in every message | The server's id was a hash of `peer-key`, so a key change deleted it, and embedded groups had none |
+| An unconfirmed candidate adds up to 2^20 to its term | Two histories then conflict visibly |
+| A detected copy is marked as lost in its hard state, before the start | No start has a mode that a failed write or a kill can forget |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Delete the server's copy detection too | Rejected. If every holder of a write returns on a file copy, 0.4.0 waits. Without detection the write would be lost |
+| Give each voter a disk identity, as KRaft does | Rejected. A copy has the same identity, so it stops no rollback. A replacement could join only through a quorum, so an empty node could no longer stand in for a dead machine |
+| Let four of five start after a power loss | Rejected. A write can be on only three disks, so a start that survives two old disks must hear from five. An empty replacement gave service in 2.7 s, and two in 4.3 s, with 200 of 200 keys. Three gave none |
+| Let the first leader draw the id | Rejected without building it. A node with an empty disk would adopt the id of whichever cluster spoke first |
+| Require an id from every embedding program | Rejected. The calls of 0.4.0 use the zero id. A restore refuses that id, so it still makes another cluster |
+| Apply an exported log to a state machine, and save one snapshot | Rejected. The export would need the application's code. The backup carries the entries instead, and a restore turns configurations into no-ops |
+| Capture the state machine for an online backup | Rejected. It would be a second capture beside a snapshot, which `StateMachine` does not promise. The leader commits a no-op, takes a snapshot, and streams that file |
+| Accept peers of earlier releases | Deleted. Their messages have no id |
+| Write the derived id of a 0.4.0 server into `cluster.json` at the first start | Rejected. A wrong `peer-key` would fix a wrong id, and the file may be read-only. The id is derived at each start until the operator adds it |
+
+A prototype restarted five voters with each of the 243 combinations of intact, old and empty disks, with one schedule each.
+In 171, some disk held the last write: 147 kept it, the 24 with over two empty disks waited, and none lost it.
+
+## Wrong guesses
+
+- The random increment was expected to stop one side in every case. In `ConflictingHistoryTest`, the stamps of each history can prove the
+  rollback of the other first. Then the nodes are lost and none leads. Either way at most one history serves.
+- The first version of that test compacted its logs, and the export did not see the conflict. The term of a compacted entry is unknown.
+  A node whose snapshot is behind the leader's is in the same position: it installs the leader's history and does not stop.
+- The export first failed on a directory without `snapshot/`. A start creates that directory, and some copy tools omit empty ones.

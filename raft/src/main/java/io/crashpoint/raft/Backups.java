@@ -1,0 +1,75 @@
+package io.crashpoint.raft;
+
+import io.crashpoint.raft.internal.storage.BackupReader;
+import io.crashpoint.raft.internal.storage.BackupWriter;
+import io.crashpoint.raft.internal.storage.DirectoryExport;
+import io.crashpoint.raft.internal.storage.OfflineStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+
+/**
+ * Saves backups, and creates new clusters from them. Each method blocks on storage, uses only the
+ * calling thread and the file systems of its paths, and can be repeated after a crash at any point.
+ */
+public final class Backups {
+  private Backups() {}
+
+  /**
+   * Verifies the stream of {@link RaftNode#openBackup}, and atomically replaces {@code file} with
+   * it. The caller closes {@code backup}.
+   */
+  public static BackupSummary saveBackup(InputStream backup, Path file) throws IOException {
+    return BackupWriter.saveBackup(backup, file);
+  }
+
+  /**
+   * Reads all of {@code file}.
+   *
+   * @throws IOException also if it is truncated, damaged or no backup
+   */
+  public static BackupSummary verifyBackup(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return new BackupReader(input, file).verifyContent();
+    }
+  }
+
+  /**
+   * Reads the directory of a stopped node of any release, and changes nothing.
+   *
+   * @throws IOException also if a node is using the directory, or if it is damaged
+   */
+  public static DirectorySummary inspectDirectory(Path directory) throws IOException {
+    return DirectoryExport.inspectDirectory(directory);
+  }
+
+  /**
+   * Atomically replaces {@code file} with a backup of the directory that has the newest log, and
+   * returns that directory. The backup includes entries whose outcome was unknown. It holds every
+   * committed entry if the directories are the current ones of a majority of the voters.
+   *
+   * @throws IllegalArgumentException if the directories are of different clusters, or if the newest
+   *     lacks an entry that another one proves committed
+   */
+  public static DirectorySummary exportDirectories(List<Path> directories, Path file)
+      throws IOException {
+    return DirectoryExport.exportDirectories(directories, file);
+  }
+
+  /**
+   * Like {@link RaftNode#formatStorage}, for a voter of a new cluster whose history starts with the
+   * backup in {@code file}. Call it for each of {@code voters}, with the same file and id. A file
+   * that {@link #verifyBackup} refuses changes nothing.
+   *
+   * @param clusterId drawn at random for this restore. Reusing the id of an earlier restore would
+   *     admit the nodes of that one
+   */
+  public static void restoreBackup(
+      Path file, UUID clusterId, int nodeId, Path dataDirectory, NodeSet voters)
+      throws IOException {
+    OfflineStorage.restoreBackup(file, clusterId, nodeId, dataDirectory, voters);
+  }
+}
