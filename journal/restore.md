@@ -46,3 +46,17 @@ In 171, some disk held the last write: 147 kept it, the 24 with over two empty d
 - The first version of that test compacted its logs, and the export did not see the conflict. The term of a compacted entry is unknown.
   A node whose snapshot is behind the leader's is in the same position: it installs the leader's history and does not stop.
 - The export first failed on a directory without `snapshot/`. A start creates that directory, and some copy tools omit empty ones.
+
+## Group sizes
+
+A cluster id does not stop an old copy of a former only voter: it has the right id, and its own disk says that it needs nobody.
+So a group now has one voter for life, or always at least three. That deleted 264 lines: the transport that held an only voter's
+unsynced entries, the forwarding of a change to the future only voter, and the vote of a lost member of a pair.
+
+Two [rules for one voter](only-voter.md) stay, because stored logs can pass through such a configuration. Without them, a rollback
+that 0.4.0 survives would lose a write after the upgrade.
+
+The earlier design is `mutants/legal/small-groups.patch`. The adapter declares `SMALL_GROUPS` for it, so the checker's rules for small
+groups still have a correct library that passes and a faulty one that fails. The bundled library declares the new `SINGLE_VOTER`.
+Dropping only `SMALL_GROUPS` would have ended all generated runs with one voter, which the library still supports. It would also have
+disabled the template that removes and re-adds a voter in groups of three. That template now swaps in a spare.

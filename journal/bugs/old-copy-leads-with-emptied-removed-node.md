@@ -1,8 +1,8 @@
 # An old copy forms a second group with a removed node that was emptied
 
-- State: open
+- State: limit
 - Found by: an independent model tester
-- Test: `known-bugs/old-copy-leads-with-emptied-removed-node/repro`
+- Test: `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader`, for the pair
 
 ## Symptom
 
@@ -15,9 +15,7 @@ Both voters of the old set had rolled back. A removed node is never confirmed ag
 
 ## Fix
 
-None exists while a group recovers from a restart with an empty disk. A and B have exactly the disks of a pair that never changed,
-and of which A lost its disk. An attempt required two voters that are not lost in a pair. It prevented this election, but a pair
-then never recovered from one empty disk (`RollbackTest.restartOfAllRecoversWithOneLostDisk`). Nor would it end the kind: of three former voters, one that was down
-at its removal, an emptied one and an old copy are a larger quorum.
+Fixed for a pair: a lost voter of two no longer votes, and no new pair is created.
 
-`StartMode.RESTORED` on the copy prevents it, and so does stopping removed nodes.
+No fix exists for three or more former voters. An old copy, an emptied removed node and one that missed its removal have exactly the disks
+of a group that never changed and lost one disk. That group must restart unattended, so these do too. Stop removed nodes.

@@ -1,8 +1,8 @@
 # A process that is restored with its memory stays confirmed
 
-- State: open
+- State: limit
 - Found by: a code review
-- Test: `known-bugs/restored-memory-image-stays-confirmed/repro`
+- Test: None; the case is outside the guarantee
 
 ## Symptom
 

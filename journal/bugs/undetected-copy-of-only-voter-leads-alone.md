@@ -1,8 +1,8 @@
 # A volume snapshot of a former only voter leads alone
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `KnownBugCheck.oldCopyOfFormerOnlyVoterDoesNotLead`
+- Test: `SmallGroupTest.changeFromOneOrToFewerThanThreeIsRejected`
 
 ## Symptom
 
@@ -15,4 +15,5 @@ Such a directory has no marker, or one that still matches.
 
 ## Fix
 
-None exists while a group of one can grow.
+A group has [one voter for life](../restore.md#group-sizes), so there is no former only voter. Growing is a restore, and the copy then belongs
+to another cluster. A group that grew under an earlier release keeps the risk until it is restored once.

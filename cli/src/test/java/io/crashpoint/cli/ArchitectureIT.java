@@ -85,9 +85,10 @@ class ArchitectureIT {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
-            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"),
             nameMatching(
-                ".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.NodeStorage)"))
+                "io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec|Backups|NodeDirectories)"),
+            nameMatching(
+                ".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.\\w+)"))
         .check(classes);
   }
 

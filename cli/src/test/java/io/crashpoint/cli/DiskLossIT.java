@@ -69,7 +69,7 @@ class DiskLossIT {
             require: {situations: {disk-rollback: 10%, lost-disk: 10%}}
             """);
 
-    launcher.runCommand("check", config).assertStatus(0);
+    launcher.runCommand("check", config, "--library", buildSmallGroups()).assertStatus(0);
   }
 
   @Test
@@ -82,9 +82,37 @@ class DiskLossIT {
     Path copyAfter =
         launcher.writeFile("after.yaml", script.formatted("{change_voters: A}, {copy_disk: A}"));
 
-    launcher.runCommand("replay", copyBefore).assertStatus(0);
-    assertThat(launcher.runCommand("replay", copyAfter).assertStatus(3).output())
+    launcher.runCommand("replay", copyBefore, "--library", buildSmallGroups()).assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand("replay", copyAfter, "--library", buildSmallGroups())
+                .assertStatus(3)
+                .output())
         .contains("the disk may be that of the only voter");
+  }
+
+  @Test
+  void onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            "steps: [{elect: A}, {settle_under_load: B}, {lose_disk: {nodes: B, older_copy: true, optional: true}}]");
+
+    launcher.runCommand("replay", script, "--library", buildSmallGroups()).assertStatus(0);
+  }
+
+  @Test
+  void unsupportedVoterCountIsInconclusive() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script = launcher.writeFile("script.yaml", "steps: [{elect: A}, {change_voters: [A, B]}]");
+
+    assertThat(launcher.runCommand("replay", script).assertStatus(3).output())
+        .contains("does not declare SMALL_GROUPS");
+  }
+
+  private static Path buildSmallGroups() {
+    return Launcher.buildMutant("legal/small-groups");
   }
 
   @Test

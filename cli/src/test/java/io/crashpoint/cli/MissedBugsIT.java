@@ -43,7 +43,7 @@ class MissedBugsIT {
         new Case(
             "dropped-learner-passes",
             "reported-5/voter-removal-drops-learners",
-            "steps: [{elect: A}, {change_learners: D}, {change_voters: [A, B]}, {write: 3}]"),
+            "cluster: {voters: 4}, steps: [{elect: A}, {change_learners: E}, {change_voters: [A, B, C]}, {write: 3}]"),
         new Case(
             "snapshots-leaked-by-installs-pass",
             "reported-5/install-never-deletes-older-snapshots",

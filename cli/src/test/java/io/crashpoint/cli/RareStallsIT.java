@@ -1,6 +1,7 @@
 package io.crashpoint.cli;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -9,15 +10,28 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RareStallsIT {
   @TempDir Path directory;
 
+  @Test
+  void goodLibraryPasses() {
+    new Launcher(directory)
+        .runCommand("replay", getScenario("power-loss-after-full-disk"))
+        .assertStatus(0);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
         "removed-node-echoes-lost-disk",
         "outdated-candidate-has-faster-clock",
-        "power-loss-after-full-disk"
+        "stalled-disk-in-grown-pair"
       })
-  void goodLibraryPasses(String name) {
-    Path scenario = Launcher.ROOT.resolve("cli/src/test/resources/" + name + ".yaml");
-    new Launcher(directory).runCommand("replay", scenario).assertStatus(0);
+  void variantWithSmallGroupsPasses(String name) {
+    Path library = Launcher.buildMutant("legal/small-groups");
+    new Launcher(directory)
+        .runCommand("replay", getScenario(name), "--library", library)
+        .assertStatus(0);
+  }
+
+  private static Path getScenario(String name) {
+    return Launcher.ROOT.resolve("cli/src/test/resources/" + name + ".yaml");
   }
 }

@@ -39,6 +39,10 @@ final class ClusterInitCommand implements Callable<Integer> {
 
   static ClusterConfig createConfig(int voterCount, List<String> addresses) {
     requireCounts(voterCount, addresses.size() - voterCount);
+    if (voterCount == 2) {
+      throw new IllegalArgumentException(
+          "2 voters survive no failure: expected 1 voter, or at least 3");
+    }
     SortedMap<String, String> nodes = new TreeMap<>();
     addresses.forEach(address -> nodes.put(NodeNames.formatName(nodes.size()), address));
     return new ClusterConfig(

@@ -32,6 +32,7 @@ class ClusterUpIT {
 
   @Test
   void keepsDataAcrossRestartAndLeavesNoProcess() throws Exception {
+    assertFails("at least 3", "cluster", "up", "--voters", "2");
     JsonNode first = startCluster("--voters", "1");
     assertThat(sendRequest(first, "PUT", "/v1/keys/key", "value")).contains("index");
     assertFails("in use by another process", "cluster", "up");
@@ -42,7 +43,7 @@ class ClusterUpIT {
 
     JsonNode second = startCluster("--spares", "1");
     assertThat(second.get("urls")).hasSize(2);
-    assertThat(sendRequest(second, "PUT", "/v1/voters", "A,B")).contains("[\"A\",\"B\"]");
+    assertThat(sendRequest(second, "PUT", "/v1/voters", "A,B")).contains("keeps it for life");
     assertThat(sendRequest(second, "GET", "/v1/keys/key", "")).isEqualTo("value");
     Process load = createProcess("cluster", "load", "--seconds", "2", "--clients", "2").start();
     assertThat(new String(load.getInputStream().readAllBytes())).contains("\"verdict\":\"pass\"");

@@ -28,13 +28,15 @@ class HttpApiIT {
       new ServerSettings(100, 3000, 0, 0, 0, TraceEncoding.NDJSON, 1 << 20);
 
   private static TestCluster cluster;
+  private static int leader;
   private static int follower;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
-    cluster = new TestCluster(directory, 2, SETTINGS);
-    cluster.startNodes(0, 1);
-    follower = 1 - cluster.waitForLeader(0);
+    cluster = new TestCluster(directory, 3, SETTINGS);
+    cluster.startNodes(0, 1, 2);
+    leader = cluster.waitForLeader(0);
+    follower = (leader + 1) % 3;
     cluster.retryRequest(follower, "PUT", "/v1/keys/ready", "");
   }
 
@@ -81,7 +83,8 @@ class HttpApiIT {
     assertResponse(400, "A is named twice", "PUT", "/v1/voters", "A,B, a");
     assertResponse(400, "such as A,B,D", "PUT", "/v1/voters", "A,,B");
     assertResponse(400, "Z has no address", "PUT", "/v1/voters", "A,Z");
-    assertResponse(200, "[\"A\",\"B\"]", "PUT", "/v1/voters", "\uFEFFa, b\r\n");
+    assertResponse(409, "at least 3", "PUT", "/v1/voters", "A,B");
+    assertResponse(200, "[\"A\",\"B\",\"C\"]", "PUT", "/v1/voters", "\uFEFFa, b,c\r\n");
     assertThat(sendBytes("PUT /v1/keys/b HTTP/1.1\r\nContent-Length: 1\r\n\r\nx"))
         .contains(" 401 ");
     assertThat(sendBytes("PUT /v1/keys/b HTTP/1.1\r\nAuthorization: Bearer x\r\n\r\n"))
@@ -123,7 +126,6 @@ class HttpApiIT {
 
   @Test
   void leavesConnectionsOfLeaderFreeAfterForwardedBurst() throws Exception {
-    int leader = 1 - follower;
     List<Socket> sockets = new ArrayList<>();
     try {
       List<Socket> burst = openSockets(follower, sockets);

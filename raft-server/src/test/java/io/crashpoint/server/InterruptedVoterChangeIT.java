@@ -11,18 +11,18 @@ import org.junit.jupiter.api.io.TempDir;
 class InterruptedVoterChangeIT {
   @Test
   void nextChangeRemovesLearner(@TempDir Path directory) throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 1, ServerSettings.DEFAULTS)) {
-      cluster.addNode(1);
-      cluster.startNodes(0);
-      cluster.waitUntilConfirmed(0);
-      new Thread(new FutureTask<>(() -> cluster.sendRequest(0, "PUT", "/v1/voters", "A,B")))
+    try (TestCluster cluster = new TestCluster(directory, 3, ServerSettings.DEFAULTS)) {
+      cluster.addNode(3);
+      cluster.startNodes(0, 1, 2);
+      cluster.waitUntilConfirmed(0, 1, 2);
+      new Thread(new FutureTask<>(() -> cluster.sendRequest(0, "PUT", "/v1/voters", "A,B,D")))
           .start();
-      cluster.waitForStatus(0, "B is a learner", status -> !status.get("learners").isEmpty());
+      cluster.waitForStatus(0, "D is a learner", status -> !status.get("learners").isEmpty());
       cluster.retryRequest(0, "PUT", "/v1/keys/key", "commits the learner");
-      cluster.killNodes(0);
-      cluster.startNodes(0);
+      cluster.killNodes(0, 1, 2);
+      cluster.startNodes(0, 1, 2);
 
-      assertThat(cluster.retryRequest(0, "PUT", "/v1/voters", "A")).contains("\"learners\":[]");
+      assertThat(cluster.retryRequest(0, "PUT", "/v1/voters", "A,B,C")).contains("\"learners\":[]");
     }
   }
 }

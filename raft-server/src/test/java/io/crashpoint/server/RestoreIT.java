@@ -42,7 +42,7 @@ class RestoreIT extends RollbackFixture {
       restored.startNodes(0, 1, 2);
       assertThat(restored.retryRequest(2, "GET", KEY, "")).isEqualTo("saved");
       restored.retryRequest(2, "PUT", KEY, "next");
-      restored.killNodes(0, 1, 2);
+      restored.terminateNodes(0, 1, 2);
       restored.assertTracePasses();
     }
   }
@@ -75,7 +75,7 @@ class RestoreIT extends RollbackFixture {
       restored.startNodes(0);
       assertThat(restored.retryRequest(0, "GET", KEY, "")).isEqualTo("saved");
       restored.retryRequest(0, "PUT", KEY, "next");
-      restored.killNodes(0);
+      restored.terminateNodes(0);
       restored.assertTracePasses();
 
       cluster.killNodes(0);

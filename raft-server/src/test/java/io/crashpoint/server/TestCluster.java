@@ -166,6 +166,15 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
+  /** Sends SIGTERM, on which a node saves the tail of its trace. */
+  void terminateNodes(int... nodeIds) throws InterruptedException {
+    for (int nodeId : nodeIds) {
+      Process process = processes.remove(nodeId);
+      process.destroy();
+      assertThat(process.waitFor()).as("exit status of %d", nodeId).isEqualTo(143);
+    }
+  }
+
   void signalNode(int nodeId, String signal) throws IOException, InterruptedException {
     String command = "kill -" + signal + " " + processes.get(nodeId).pid();
     assertThat(new ProcessBuilder("sh", "-c", command).start().waitFor()).isZero();

@@ -30,15 +30,13 @@ public record Message(
    *
    * @param leadershipTransfer whether the leader ordered this election, so voters that still hear
    *     from it take part
-   * @param voterPair whether the receiver is in a voter set of two, in which a lost node votes
    */
   public record VoteRequest(
-      boolean preVote, boolean leadershipTransfer, boolean voterPair, long lastIndex, long lastTerm)
-      implements Body {}
+      boolean preVote, boolean leadershipTransfer, long lastIndex, long lastTerm) implements Body {}
 
   /**
-   * Answers a {@link VoteRequest}. Outside a voter set of two, a lost voter never grants: it
-   * responds only if it otherwise would have, and refuses by silence.
+   * Answers a {@link VoteRequest}. A lost voter never grants: it responds only if it otherwise
+   * would have, and refuses by silence.
    */
   public record VoteResponse(boolean preVote, boolean granted) implements Body {}
 
@@ -86,9 +84,6 @@ public record Message(
 
   /** Orders the receiver to start an election now. */
   public record TimeoutNow() implements Body {}
-
-  /** Forwards a voter change to the leader that it makes the only voter. */
-  public record OnlyVoterRequest() implements Body {}
 
   /** Carries only the two stamps: announces a new one, or answers an outdated one. */
   public record StampNotice() implements Body {}

@@ -14,9 +14,9 @@ public final class MessageCodec {
   private static final int VERSION = 2;
   private static final int MAX_FIXED_BYTES = 160;
 
-  /** The position of a status in this list is its encoding. */
-  private static final List<StorageStatus> STATUSES =
-      List.of(StorageStatus.LOST, StorageStatus.UNCONFIRMED, StorageStatus.CONFIRMED);
+  private static final byte LOST = 0;
+  private static final byte UNCONFIRMED = 1;
+  private static final byte CONFIRMED = 2;
 
   private static final byte VOTE_REQUEST = 0;
   private static final byte VOTE_RESPONSE = 1;
@@ -27,7 +27,6 @@ public final class MessageCodec {
   private static final byte CHUNK_REQUEST = 6;
   private static final byte TIMEOUT_NOW = 7;
   private static final byte STAMP_NOTICE = 8;
-  private static final byte ONLY_VOTER_REQUEST = 9;
 
   private MessageCodec() {}
 
@@ -38,7 +37,7 @@ public final class MessageCodec {
     buffer.putInt(message.senderId()).putInt(message.receiverId()).putLong(message.term());
     Encoding.putStamp(buffer, message.senderStamp());
     Encoding.putStamp(buffer, message.receiverStamp());
-    buffer.put((byte) STATUSES.indexOf(message.senderStatus()));
+    buffer.put(encodeStatus(message.senderStatus()));
     putBody(buffer, message.body());
     Encoding.putChecksum(buffer);
     return buffer.flip();
@@ -79,12 +78,21 @@ public final class MessageCodec {
         getBody(buffer));
   }
 
-  private static StorageStatus getStatus(ByteBuffer buffer) {
-    int position = Byte.toUnsignedInt(buffer.get());
-    if (position >= STATUSES.size()) {
-      throw new IllegalArgumentException("unknown storage status " + position);
+  private static byte encodeStatus(StorageStatus status) {
+    if (status == StorageStatus.LOST) {
+      return LOST;
     }
-    return STATUSES.get(position);
+    return status == StorageStatus.CONFIRMED ? CONFIRMED : UNCONFIRMED;
+  }
+
+  private static StorageStatus getStatus(ByteBuffer buffer) {
+    byte status = buffer.get();
+    return switch (status) {
+      case LOST -> StorageStatus.LOST;
+      case UNCONFIRMED -> StorageStatus.UNCONFIRMED;
+      case CONFIRMED -> StorageStatus.CONFIRMED;
+      default -> throw new IllegalArgumentException("unknown storage status " + status);
+    };
   }
 
   private static int getNodeId(ByteBuffer buffer) {
@@ -126,7 +134,6 @@ public final class MessageCodec {
     } else if (body instanceof Message.VoteRequest request) {
       Encoding.putBoolean(buffer.put(VOTE_REQUEST), request.preVote());
       Encoding.putBoolean(buffer, request.leadershipTransfer());
-      Encoding.putBoolean(buffer, request.voterPair());
       buffer.putLong(request.lastIndex()).putLong(request.lastTerm());
     } else if (body instanceof Message.VoteResponse response) {
       Encoding.putBoolean(buffer.put(VOTE_RESPONSE), response.preVote());
@@ -137,8 +144,6 @@ public final class MessageCodec {
       Encoding.putBoolean(buffer.putInt(chunk.checksum()), chunk.last());
     } else if (body instanceof Message.ChunkRequest request) {
       buffer.put(CHUNK_REQUEST).putLong(request.snapshotIndex()).putLong(request.nextOffset());
-    } else if (body instanceof Message.OnlyVoterRequest) {
-      buffer.put(ONLY_VOTER_REQUEST);
     } else {
       buffer.put(body instanceof Message.TimeoutNow ? TIMEOUT_NOW : STAMP_NOTICE);
     }
@@ -149,7 +154,6 @@ public final class MessageCodec {
     return switch (type) {
       case VOTE_REQUEST ->
           new Message.VoteRequest(
-              Encoding.getBoolean(buffer),
               Encoding.getBoolean(buffer),
               Encoding.getBoolean(buffer),
               Encoding.getCounter(buffer),
@@ -175,7 +179,6 @@ public final class MessageCodec {
           new Message.ChunkRequest(Encoding.getCounter(buffer), Encoding.getCounter(buffer));
       case TIMEOUT_NOW -> new Message.TimeoutNow();
       case STAMP_NOTICE -> new Message.StampNotice();
-      case ONLY_VOTER_REQUEST -> new Message.OnlyVoterRequest();
       default -> throw new IllegalArgumentException("unknown message type " + type);
     };
   }

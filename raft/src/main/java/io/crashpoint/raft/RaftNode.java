@@ -26,7 +26,8 @@ public interface RaftNode {
    * interrupted call can be repeated.
    *
    * @param clusterId drawn at random once for the group, and kept outside the data directories
-   * @param initialVoters the configuration at index 0; the same on every node, whenever it joins
+   * @param initialVoters the configuration at index 0, with one voter or at least three; the same
+   *     on every node, whenever it joins
    * @throws IOException also if the directory already holds a node's files
    */
   static void formatStorage(UUID clusterId, int nodeId, Path dataDirectory, NodeSet initialVoters)
@@ -82,9 +83,8 @@ public interface RaftNode {
    * Adds the new voters as learners, waits until they have caught up, then commits the joint and
    * the final configuration. Leader only, one membership change at a time.
    *
-   * <p>If {@code voters} is a single other node, that node first becomes a voter and the leader,
-   * and then makes the change. After {@link RaftException.Reason#OUTCOME_UNKNOWN}, repeat the
-   * request.
+   * <p>A change needs at least three {@code voters}. A group of one voter keeps that voter for
+   * life.
    */
   CompletableFuture<Configuration> changeVoters(NodeSet voters);
 

@@ -119,10 +119,12 @@ class ClusterTest {
 
   @Test
   void removedLeaderHandsOver() {
-    cluster.awaitResult(cluster.getNode(leaderId).changeVoters(NodeSet.of(followerId)));
-    cluster.writeText("d");
+    NodeSet voters = NodeSet.of(0, 1, 2, 3).withoutAll(NodeSet.of(leaderId));
+    cluster.awaitResult(cluster.getNode(leaderId).changeVoters(voters));
+    cluster.runFor(TestCluster.SETTINGS.electionTimeoutMillis() / 2);
 
-    assertThat(cluster.awaitLeader()).isEqualTo(followerId);
+    assertThat(voters.toArray()).contains(cluster.findLeader());
+    cluster.writeText("d");
   }
 
   @Test
@@ -158,7 +160,9 @@ class ClusterTest {
   @Test
   void voterRemovalKeepsLearners() {
     RaftNode leader = cluster.getNode(leaderId);
-    NodeSet voters = NodeSet.of(leaderId, followerId);
+    cluster.startNode(4);
+    cluster.awaitResult(leader.changeVoters(NodeSet.of(0, 1, 2, 4)));
+    NodeSet voters = NodeSet.of(0, 1, 2);
     cluster.awaitResult(leader.addLearner(3));
 
     assertThat(cluster.awaitResult(leader.changeVoters(voters)))

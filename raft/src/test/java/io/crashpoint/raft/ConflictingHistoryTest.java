@@ -23,8 +23,7 @@ class ConflictingHistoryTest {
   /** Enough restarts that each of the two histories has the higher term in some case. */
   @ParameterizedTest
   @CsvSource({"1,1", "1,8", "8,1"})
-  void atMostOneHistoryServes(int abandonedRestartCount, int laterRestartCount)
-      throws IOException {
+  void atMostOneHistoryServes(int abandonedRestartCount, int laterRestartCount) throws IOException {
     try (TestCluster cluster = TestCluster.startServing(directory, SETTINGS, 3, 3)) {
       for (int nodeId = 0; nodeId <= C; nodeId++) {
         TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("old-" + nodeId));
@@ -52,8 +51,13 @@ class ConflictingHistoryTest {
       } else {
         assertThat(members)
             .filteredOn(member -> member.failure != null)
-            .allSatisfy(member -> assertThat(member.failure).hasMessageContaining("committed history"));
-        assertThat(members.stream().filter(member -> member.failure == null).map(member -> member.stateMachine.getText()).distinct())
+            .allSatisfy(
+                member -> assertThat(member.failure).hasMessageContaining("committed history"));
+        assertThat(
+                members.stream()
+                    .filter(member -> member.failure == null)
+                    .map(member -> member.stateMachine.getText())
+                    .distinct())
             .hasSize(1);
       }
     }

@@ -54,7 +54,7 @@ class ElectionAvailabilityTest {
 
   @Test
   void removedNodeForgetsItsLeader() throws IOException {
-    cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 2, 3);
+    cluster = TestCluster.startServing(directory, TestCluster.SETTINGS, 1, 3);
     cluster.awaitResult(cluster.getNode(A).addLearner(C));
     cluster.awaitText(C, "a");
 

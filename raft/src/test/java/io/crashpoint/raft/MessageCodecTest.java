@@ -28,7 +28,7 @@ class MessageCodecTest {
           new LogEntry.ConfigurationChange(7, 3, JOINT));
   private static final List<Message.Body> BODIES =
       List.of(
-          new Message.VoteRequest(true, false, true, 4, 2),
+          new Message.VoteRequest(true, false, 4, 2),
           new Message.VoteResponse(false, true),
           new Message.AppendRequest(4, 1, ENTRIES, 3, 2, 9, true, NodeSet.of(0, 1)),
           new Message.AppendAccepted(7, 9),
@@ -37,7 +37,6 @@ class MessageCodecTest {
               new SnapshotMetadata(7, 3, JOINT), 1L << 33, new byte[5], -1, true),
           new Message.ChunkRequest(7, 1L << 33),
           new Message.TimeoutNow(),
-          new Message.OnlyVoterRequest(),
           new Message.StampNotice());
 
   /** A vote request of release 0.1.0. */
@@ -141,7 +140,7 @@ class MessageCodecTest {
         new StorageStamp(-5, 6, 7, false),
         new StorageStamp(8, 9, 10, true),
         status,
-        new Message.VoteRequest(true, false, true, 4, 2));
+        new Message.VoteRequest(true, false, 4, 2));
   }
 
   private static byte[] encodeMessage(Message message) {

@@ -66,14 +66,21 @@ class RequestOutcomeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {C, D})
-  void changeThatNeedsDeadVoterOrLearnerIsAbandoned(int deadNodeId) {
+  @ValueSource(booleans = {false, true})
+  void changeThatNeedsDeadVotersOrLearnerIsAbandoned(boolean promoted) {
+    int nodeE = 4;
+    cluster.startNode(nodeE);
     cluster.awaitResult(cluster.getNode(A).addLearner(D));
+    if (promoted) {
+      cluster.awaitResult(cluster.getNode(A).changeVoters(NodeSet.of(A, B, C, D, nodeE)));
+    }
     cluster.runFor(100);
-    cluster.stopNode(deadNodeId);
+    cluster.stopNode(D);
+    cluster.stopNode(nodeE);
     cluster.runFor(500);
+    NodeSet voters = promoted ? NodeSet.of(A, D, nodeE) : NodeSet.of(A, B, D);
 
-    assertThat(cluster.awaitFailure(cluster.getNode(A).changeVoters(NodeSet.of(A, deadNodeId))))
+    assertThat(cluster.awaitFailure(cluster.getNode(A).changeVoters(voters)))
         .isEqualTo(RaftException.Reason.ABANDONED);
 
     cluster.writeText("b");

@@ -194,7 +194,7 @@ class RollbackTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,1", "2,2", "3,3", "4,3", "5,5", "6,5", "7,7"})
+  @CsvSource({"1,1", "3,3", "4,3", "5,5", "6,5", "7,7"})
   void restartOfAllNeedsTheLargerQuorum(int voterCount, int quorumSize) throws IOException {
     startCluster(voterCount);
     IntStream.range(0, voterCount).forEach(cluster::stopNode);
@@ -209,7 +209,7 @@ class RollbackTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2,true", "2,false", "3,true", "3,false", "5,true", "5,false"})
+  @CsvSource({"3,true", "3,false", "5,true", "5,false"})
   void restartOfAllRecoversWithOneLostDisk(int voterCount, boolean empty) throws IOException {
     startCluster(voterCount);
     copyDisk(A);
@@ -226,43 +226,6 @@ class RollbackTest {
 
     cluster.writeText("c");
     cluster.awaitText(A, "abc");
-    cluster.waitUntilConfirmed(A);
-  }
-
-  @Test
-  void lostVoterOfTwoLeadsIfItsLogIsNewer() throws IOException {
-    startCluster(2);
-    cluster.setIsolated(B, true);
-    cluster.awaitFailure(cluster.getNode(A).proposeCommand(COMMAND));
-    cluster.stopNode(A);
-    cluster.startLostNode(A);
-    cluster.setIsolated(B, false);
-
-    cluster.writeText("b");
-
-    cluster.awaitText(B, "axb");
-    cluster.waitUntilConfirmed(A);
-  }
-
-  /** The others need the vote of A for the outgoing pair, which A's own log no longer names. */
-  @Test
-  void lostVoterLeadsIfOnlyItHoldsTheEntryThatEndsThePair() throws IOException {
-    cluster = new TestCluster(directory, TestCluster.SETTINGS, 2, 4);
-    cluster.runFor(10);
-    cluster.getNode(A).startElection();
-    cluster.writeText("a");
-    Configuration target = Configuration.ofVoters(NodeSet.of(A, B, C, D));
-    cluster.setMessageFilter(message -> !carriesConfiguration(message, target));
-    CompletableFuture<Configuration> change = cluster.getNode(A).changeVoters(target.voters());
-    cluster.runFor(500);
-    assertThat(change).isNotDone();
-    cluster.stopNode(A);
-    assertThat(cluster.startLostNode(A).recoveredState.configuration()).isEqualTo(target);
-    cluster.setMessageFilter(message -> true);
-
-    cluster.writeText("b");
-
-    cluster.awaitText(D, "ab");
     cluster.waitUntilConfirmed(A);
   }
 
@@ -287,15 +250,6 @@ class RollbackTest {
     cluster.stopNode(nodeId);
     TestFiles.replaceTree(directory.resolve("copy"), cluster.getDirectory(nodeId));
     cluster.startNode(nodeId);
-  }
-
-  private static boolean carriesConfiguration(Message message, Configuration configuration) {
-    return message.body() instanceof Message.AppendRequest request
-        && request.entries().stream()
-            .anyMatch(
-                entry ->
-                    entry instanceof LogEntry.ConfigurationChange change
-                        && change.configuration().equals(configuration));
   }
 
   private static Predicate<Message> isSentTo(int nodeId) {

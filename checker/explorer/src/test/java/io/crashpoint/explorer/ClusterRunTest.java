@@ -119,21 +119,10 @@ class ClusterRunTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "cluster: {voters: 5}\nsteps: [{elect: A}, {write: 3}, {lose_disk: B}, {stall_disk: {nodes: A, duration: 5m, executor: 1}}]",
-        "{cluster: {spares: 2, upgrade_from: 0, voters: 2}, scenario_seed: 339330943338438, scripted_steps: 0, snapshot: {bytes: 2KB, chunk_bytes: 256, interval: 1}, steps: [{change_voters: {to: [A, C, D], until: first-committed}}, {elect: all}, {write_sized: 4KiB}, {stall_disk: {duration: 5m, executor: 1, nodes: D}}, {elect: B}, check_steady_state, settle]}"
+        "cluster: {voters: 5}\nsteps: [{elect: A}, {write: 3}, {lose_disk: B}, {stall_disk: {nodes: A, duration: 5m, executor: 1}}]"
       })
   void checkThatIsolatesNodesWaitsForTheEndOfAStall(String script) {
     assertThat(runScript(CORRECT, script).verdict()).isEqualTo(Verdict.PASS);
-  }
-
-  @Test
-  void onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers() {
-    assertThat(
-            runScript(
-                    CORRECT,
-                    "steps: [{elect: A}, {settle_under_load: B}, {lose_disk: {nodes: B, older_copy: true, optional: true}}]")
-                .verdict())
-        .isEqualTo(Verdict.PASS);
   }
 
   @Test

@@ -21,6 +21,11 @@ public enum Capability {
 
   /** A group may have one or two voters. */
   SMALL_GROUPS,
+  /**
+   * A group may start with one voter, which it then keeps. Every other group has at least three.
+   * {@link #SMALL_GROUPS} includes this.
+   */
+  SINGLE_VOTER,
 
   /** A command may be any bytes: none, only zeros, or those of an earlier command. */
   ARBITRARY_COMMANDS,

@@ -208,7 +208,8 @@ final class LifecycleGenerator {
     }
     Nodes node = voterChanges.drawVoter();
     steps.addStep(new Step.Heal(Nodes.ALL));
-    steps.addStep(new Step.ChangeVoters(voters.minus(node), ChangeStage.COMMITTED));
+    steps.addStep(
+        new Step.ChangeVoters(voterChanges.drawVotersWithout(node), ChangeStage.COMMITTED));
     steps.addStep(HALF, new Step.Write(random.drawBetween(1, 8)));
     steps.addStep(SOMETIMES, new Step.Snapshot(Nodes.LEADER));
     steps.addStep(new Step.LoseDisk(node));

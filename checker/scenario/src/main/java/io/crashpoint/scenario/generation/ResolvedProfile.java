@@ -224,7 +224,10 @@ record ResolvedProfile(
     if (setting == ClusterSettings.VOTERS
         && !target.getCapabilities().contains(Capability.SMALL_GROUPS)) {
       return profile.getChoices(ClusterSettings.VOTERS).stream()
-          .filter(count -> count >= 3)
+          .filter(
+              count ->
+                  count >= 3
+                      || (count == 1 && target.getCapabilities().contains(Capability.SINGLE_VOTER)))
           .toList();
     }
     boolean unsupported =

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the steps that change the voters. */
 final class VoterChangeSteps {
+  private static final String UNSUPPORTED_COUNT = "the target does not declare SMALL_GROUPS";
+
   private final RunContext context;
   private final ConsensusGroup group;
   private final Cluster cluster;
@@ -58,6 +60,9 @@ final class VoterChangeSteps {
       return "it selects no voter";
     }
     long voters = excludeRemovedNodes(selected);
+    if (!isChangeSupported(voters)) {
+      return UNSUPPORTED_COUNT;
+    }
 
     cluster.startNewNodes(voters);
     group.waitForLeader();
@@ -105,6 +110,13 @@ final class VoterChangeSteps {
       removedNodes |= canRejoin() ? 0 : NodeSet.createSingleton(node);
       group.submitCall(leader, library -> library.removeLearner(node));
     }
+  }
+
+  private boolean isChangeSupported(long voters) {
+    long savedVoters = group.getSavedVoters();
+    return cluster.hasCapability(Capability.SMALL_GROUPS)
+        || !cluster.hasCapability(Capability.SINGLE_VOTER)
+        || (Long.bitCount(savedVoters) == 1 ? voters == savedVoters : Long.bitCount(voters) >= 3);
   }
 
   private boolean canRejoin() {

@@ -25,6 +25,7 @@ final class BackupRequests {
   /** The new entry proves that no other leader had committed a later one before the request. */
   @SuppressWarnings("FutureReturnValueIgnored") // The callback passes on the failure.
   void openBackup(Leader leader, CompletableFuture<InputStream> future) {
+    requests.removeIf(CompletableFuture::isDone);
     if (requests.size() >= MAX_PENDING_REQUESTS) {
       future.completeExceptionally(
           new RaftException(
@@ -49,7 +50,6 @@ final class BackupRequests {
           if (failure == null) {
             openSnapshot(metadata.index(), future);
           } else {
-            requests.remove(future);
             future.completeExceptionally(failure);
           }
         });
@@ -57,7 +57,7 @@ final class BackupRequests {
   }
 
   void failRequests(RaftException failure) {
-    List.copyOf(requests).forEach(future -> future.completeExceptionally(failure));
+    requests.forEach(future -> future.completeExceptionally(failure));
   }
 
   /** The snapshot is still the newest, so its deletion can only be queued behind this step. */
@@ -73,7 +73,6 @@ final class BackupRequests {
   }
 
   private void finishRequest(SnapshotReader snapshot, CompletableFuture<InputStream> future) {
-    requests.remove(future);
     if (!future.complete(new BackupStream(context.clusterId(), snapshot, List.of()))) {
       // The caller has cancelled the request, and will not close the stream.
       context.executors().getSnapshotQueue().submitSteps(snapshot::closeFile);

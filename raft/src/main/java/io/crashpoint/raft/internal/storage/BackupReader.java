@@ -100,7 +100,7 @@ public final class BackupReader {
 
   private ByteBuffer readCoveredBytes(int byteCount) throws IOException {
     ByteBuffer bytes = readBytes(byteCount);
-    checksum.update(bytes.array());
+    checksum.update(bytes.duplicate());
     return bytes;
   }
 

@@ -12,6 +12,7 @@ import io.crashpoint.raft.SnapshotMetadata;
 import io.crashpoint.raft.internal.Encoding;
 import io.crashpoint.raft.internal.StopSignal;
 import io.crashpoint.raft.internal.TaskQueue;
+import io.crashpoint.raft.internal.VoterSetRules;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -159,6 +160,7 @@ public final class OfflineStorage implements Closeable {
     if (initialVoters.isEmpty()) {
       throw new IllegalArgumentException("initialVoters is empty");
     }
+    VoterSetRules.verifyInitialVoters(nodeId, initialVoters);
     return HardState.createInitial(clusterId, nodeId, initialVoters, false);
   }
 

@@ -1,13 +1,36 @@
 package io.crashpoint.raft.internal.storage;
 
+import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.StorageStamp;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
-/** Creates the data directories of releases before 0.4.0. */
+/** Creates the data directories of releases before 0.5.0. */
 public final class LegacyDirectories {
   private LegacyDirectories() {}
+
+  /**
+   * Creates a node of a group that began with the voters 0 and 1, and has {@code entries} of term
+   * 1.
+   */
+  public static void createPairMember(int nodeId, Path directory, List<LogEntry> entries)
+      throws IOException {
+    try (OfflineStorage offline = new OfflineStorage(directory)) {
+      NodeStorage storage = offline.getStorage();
+      storage.createDirectories();
+      storage.beginFormat();
+      storage.getLog().resetLog(0, 0, () -> {});
+      storage.getLog().appendEntries(entries, 0, () -> {});
+      storage.finishFormat(
+          HardState.createInitial(RaftNode.NO_CLUSTER_ID, nodeId, NodeSet.of(0, 1), false)
+              .withCommittedEntry(1, 1));
+      offline.runSteps();
+    }
+  }
 
   /** Deletes the acknowledged index of an only voter, and gives it a stamp of such a release. */
   public static void convertDirectory(Path directory) throws IOException {

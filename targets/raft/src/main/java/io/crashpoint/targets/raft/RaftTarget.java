@@ -45,14 +45,18 @@ public final class RaftTarget implements Target {
     if (!hasStorageStatus) {
       capabilities.remove(Capability.DISK_ROLLBACK_RECOVERY);
       capabilities.remove(Capability.SMALL_GROUPS); // Two voters did not survive a lost disk.
+      capabilities.remove(Capability.SINGLE_VOTER);
+    }
+    if (hasLibraryClass("internal.VoterSetRules")) {
+      capabilities.remove(Capability.SMALL_GROUPS);
     }
     return capabilities;
   }
 
-  private static boolean hasLibraryClass(String simpleName) {
+  private static boolean hasLibraryClass(String relativeName) {
     try {
       Class.forName(
-          RaftNode.class.getPackageName() + "." + simpleName,
+          RaftNode.class.getPackageName() + "." + relativeName,
           false,
           RaftNode.class.getClassLoader());
       return true;

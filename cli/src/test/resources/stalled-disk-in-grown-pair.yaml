@@ -1,0 +1,1 @@
+{cluster: {spares: 2, upgrade_from: 0, voters: 2}, scenario_seed: 339330943338438, scripted_steps: 0, snapshot: {bytes: 2KB, chunk_bytes: 256, interval: 1}, steps: [{change_voters: {to: [A, C, D], until: first-committed}}, {elect: all}, {write_sized: 4KiB}, {stall_disk: {duration: 5m, executor: 1, nodes: D}}, {elect: B}, check_steady_state, settle]}
