@@ -11,7 +11,7 @@ include: retained-voter.yaml
 require:
   # A build of your library with a known bug, which the campaign must catch.
   # canary: library-without-sync.jar
-  situations: {crash-of-leader: 1%, crash-in-recovery: 0.01%, log-truncated: 0.01%, install: 0.01%}
+  situations: {crash-of-leader: 1%, crash-in-recovery: 0.01%, crash-in-install: 0.01%}
 
 profiles:
   - {name: small, weight: 199}

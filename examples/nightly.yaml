@@ -1,4 +1,4 @@
-# A night on a fleet, over the settings of different teams. Small runs search, and some are
+# A night on a fleet, for any target, over the settings of different teams. Small runs search, and some are
 # repeated at full size: a quarter of all runs until there are 200,000, and then 1%.
 #
 #   crashpoint check examples/nightly.yaml --seed "$(date +%Y%m%d)" --baseline last-night \
@@ -10,18 +10,20 @@ search: {enlarged_percent: 1}
 
 # The night is incomplete, and exits with status 3, unless all of this holds.
 require:
-  canary: ack-before-log-sync
+  # A build of your library with a known bug, which the campaign must catch.
+  # canary: library-without-sync.jar
   full_size: 10% # Of min_runs.
   situations:
     five-voters: 25%
-    retained-voter-crash-in-install: 2%
-    crash-in-recovery: 0.5%
     crash-of-leader: 1%
-    log-truncated: 1%
-    io-error: 1%
-    lost-disk: 0.1%
-    install-over-diverged-log: 0.1%
-    snapshot-of-joint-configuration: 0.01%
+    crash-in-recovery: 0.5%
+    crash-in-install: 1%
+    # Add those that your adapter can report and your library supports, such as:
+    # retained-voter-crash-in-install: 2%
+    # log-truncated: 1%
+    # io-error: 1%
+    # lost-disk: 0.1%
+    # snapshot-of-joint-configuration: 0.01%
 
 # muted:
 #   - {signature: 'no-progress: * in LogAppender.*', reason: The fix is in review, until: 2027-02-01}
@@ -60,30 +62,16 @@ profiles:
     cluster: {voters: 5}
     faults: {installs: 1, voter_changes: [2, 3], install_crash_percent: 100, crashes: [0, 1]}
 
-  - name: large-snapshots # Snapshots beyond 2 GiB; such a run takes seconds.
-    weight: 1
-    full_size: true
-    cluster: {voters: 5}
-    snapshot: {bytes: 2.3GB, chunk_bytes: 16MiB}
-
-  - name: retained-voter # F replaces E while B is cut off; B then crashes in its install.
+  - name: retained-voter # A voter falls behind across a voter change, and crashes in its install.
     weight: 100
     full_size: true
     cluster: {voters: 5}
-    # The chunk size decides which storage call of the install is the 15th.
-    snapshot: {bytes: 20MB, chunk_bytes: [1MB, 1.6MB, 1.8MB, 2MB, 2.2MB, 2.5MB, 2.8MB, 3.3MB, 4MB, 5MB, 7MB]}
     traffic: {clients: [2, 8], keys: 1000, hot_key_percent: [0, 80], value_bytes: [16, 1000]}
-    disk: {model: [linux, portable]}
-    steps:
-      - elect: A
-      - write: 40
-      - isolate: B
-      - write: 40
-      - change_voters: [A, B, C, D, F]
-      - write: 10
-      - catch_up: [A, C, D, F]
-      - snapshot: [A, C, D, E, F] # Whichever of them leads next, B needs a snapshot from it.
-      - crash: {nodes: B, phase: install, at_call: 15, loss: "random:1"}
-      - heal: B
-      - catch_up: B
-      - write: 400
+    faults: {installs: 1, voter_changes: [1, 2], install_crash_percent: 100}
+
+  # For a library that streams its snapshots. One that holds them in memory needs a heap of many times this size.
+  # - name: large-snapshots
+  #   weight: 1
+  #   full_size: true
+  #   cluster: {voters: 5}
+  #   snapshot: {bytes: 2.3GB, chunk_bytes: 16MiB}

@@ -40,6 +40,7 @@ class ConfigurationIT {
         "raft | library: {pipeline_depth: -1} | expected an integer from 1 to 4096",
         "raft | library: {pre_vote: maybe} | expected one of false, true",
         "raft | faults: {crashes: 5} | faults.crashes: has no effect beside steps",
+        "kafka | require: {canary: ack-before-log-sync} | is no build of the library",
         "kafka | library: {metadata.log.segment.ms: soon} | expected an integer"
       })
   void invalidSettingIsAUsageError(String target, String text, String message) throws IOException {

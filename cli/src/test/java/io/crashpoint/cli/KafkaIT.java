@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.triage.finding.Cause;
@@ -91,6 +92,8 @@ class KafkaIT {
             (node, incarnation, sequence, event) -> {});
 
     assertThat(evidence.outcome().violation()).isNotNull();
+    assertThat(ViolationText.formatEvidence(evidence).contains("power-loss (loss"))
+        .isEqualTo(!evidence.describeDiskModel().contains("needs no power loss"));
     assertThat(evidence.describeDiskModel()).contains(expected);
   }
 

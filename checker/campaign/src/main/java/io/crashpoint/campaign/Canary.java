@@ -54,6 +54,17 @@ public record Canary(String name, Path source) {
     return bundle.withEarlierJars(earlierJars).withLibraryJars(List.of(source));
   }
 
+  /** Refuses the built canary {@link #source} if it is a build of another library. */
+  void checkLibrary(TargetBundle bundle) {
+    try {
+      var unused = createBundle(bundle);
+    } catch (IllegalArgumentException exception) {
+      throw new ConfigException(
+          "require.canary: %s is no build of the library of target '%s': %s"
+              .formatted(name, bundle.name(), exception.getMessage()));
+    }
+  }
+
   /** Returns the configuration of the canary's search in the campaign of {@code inputs}. */
   public static CampaignConfig createConfig(CampaignInputs inputs) {
     return inputs.config().withCorpus(List.of()).withOption(Option.RUNS, MAX_RUN_COUNT);

@@ -118,10 +118,12 @@ public final class InputReader {
    * Makes the runs that precede a campaign, and returns {@code inputs} with the corpus of {@code
    * baselineDirectory}, unless that is null.
    *
-   * @throws IllegalArgumentException if the library rejects one of its settings
+   * @throws IllegalArgumentException if the library rejects one of its settings, or the canary is
+   *     of another library
    */
   public static CampaignInputs runTrials(
       Build build, CampaignInputs inputs, @Nullable Path baselineDirectory) throws IOException {
+    Optional.ofNullable(inputs.canary()).ifPresent(canary -> canary.checkLibrary(build.bundle()));
     for (int index = 0; index <= inputs.includes().size(); index++) {
       LibrarySettingTrial.checkValues(inputs.getSearchConfig(index), build.target());
     }

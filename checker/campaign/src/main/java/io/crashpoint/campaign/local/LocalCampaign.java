@@ -117,7 +117,7 @@ public final class LocalCampaign {
     runLines = new RunLineSorter(runListener);
   }
 
-  /** Throws {@link IllegalArgumentException} if a run has too many operations for this heap. */
+  /** Throws {@link IllegalArgumentException} if a run of {@code inputs} would exhaust this heap. */
   public static void checkHeap(CampaignInputs inputs) {
     // Runtime.maxMemory() is below -Xmx, which is what the error tells the user to set.
     long heapBytes =
@@ -127,6 +127,7 @@ public final class LocalCampaign {
                 .getValue());
     for (int index = 0; index <= inputs.includes().size(); index++) {
       HeapEstimate.checkOperationCount(inputs.getSearchConfig(index), heapBytes);
+      LargeSizeHeapCheck.checkHeap(inputs.getSearchConfig(index), heapBytes);
     }
   }
 

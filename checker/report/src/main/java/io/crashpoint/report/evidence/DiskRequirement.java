@@ -24,8 +24,7 @@ public record DiskRequirement(DiskModel model, CrashRequirement crash, boolean d
   /** Returns the requirement of a run that also has {@code evidence}. */
   DiskRequirement addFault(FaultEvidence evidence) {
     InjectedFault fault = evidence.fault();
-    CrashRequirement added =
-        fault.disk().classifyLoss(fault.model(), fault.effect().loss(), fault.keptEffects());
+    CrashRequirement added = evidence.classifyLoss();
     if (added == CrashRequirement.PROCESS_KILL) {
       return this;
     }

@@ -1,5 +1,6 @@
 package io.crashpoint.report.evidence;
 
+import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.scenario.setting.FaultKind;
@@ -57,10 +58,20 @@ public record FaultEvidence(
     return fault.effect().kind() == FaultKind.SLOW_CALL;
   }
 
+  /** Such a power loss equals a process kill, which is what the finding's disk model says. */
+  private boolean isLosslessPowerLoss() {
+    return fault.effect().kind() == FaultKind.POWER_LOSS
+        && classifyLoss() == CrashRequirement.PROCESS_KILL;
+  }
+
+  CrashRequirement classifyLoss() {
+    return fault.disk().classifyLoss(fault.model(), fault.effect().loss(), fault.keptEffects());
+  }
+
   /** Returns a phrase such as "power-loss (loss: all) on B, phase install". */
   public String formatFault() {
     CallAddress address = fault.address();
-    return fault.effect()
+    return (isLosslessPowerLoss() ? "process-kill" : fault.effect().toString())
         + " on "
         + NodeSet.formatNode(fault.node())
         + (address == null

@@ -15,6 +15,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.ReplayMismatchException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -118,8 +119,8 @@ public final class Attributor {
             : new Attributor(target, scenario, violation, recorded, outcome);
     long digest = attributor.outcome.traceDigest();
     if (digest != outcome.traceDigest()) {
-      throw new IllegalStateException(
-          "a run that broke %s had trace digest %s, and its replay %s; the target is not deterministic"
+      throw new ReplayMismatchException(
+          "a run that broke %s had trace digest %s, and its replay %s"
               .formatted(
                   violation.rule().getId(),
                   HexFormat.of().toHexDigits(outcome.traceDigest()),

@@ -17,6 +17,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.finding.ReplayMismatchException;
 import io.crashpoint.triage.finding.RunFinding;
 import io.crashpoint.triage.location.EventLimitException;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
@@ -102,12 +103,11 @@ final class Reproducer {
   }
 
   IllegalStateException createReplayFailure() {
-    return new IllegalStateException(
+    return new ReplayMismatchException(
         "seed "
             + example.seed()
             + " did not replay to trace digest "
-            + HexFormat.of().toHexDigits(example.traceDigest())
-            + "; the target is not deterministic");
+            + HexFormat.of().toHexDigits(example.traceDigest()));
   }
 
   /**
