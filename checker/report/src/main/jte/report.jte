@@ -11,13 +11,7 @@
 !{java.util.List<ReportedGroup> groups = report.listGroups();}
 <!DOCTYPE html>
 <html lang="en">
-<head>
-<meta charset="utf-8">
-<meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'">
-<meta name="viewport" content="width=device-width, initial-scale=1">
-<title>Crashpoint: ${verdict}</title>
-@template.style()
-</head>
+@template.head(verdict)
 <body>
 <header class="verdict-${verdict}">
   <p class="context">Crashpoint · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
@@ -51,18 +45,11 @@
 <main>
 @if(!groups.isEmpty())
   <h2>Findings <span class="note">grouped by probable bug</span></h2>
-  @if(report.findings().size() > 1 || !report.listAbsentFindings().isEmpty())
-    <section class="card" id="index">
-      @for(ReportedGroup group : groups)
-        @template.group(report, group)
-      @endfor
-    </section>
-  @endif
-  @for(ReportedGroup group : groups)
-    @for(ReportedFinding finding : group.findings())
-      @template.finding(report, finding)
+  <section class="card" id="index">
+    @for(ReportedGroup group : groups)
+      @template.group(report, group)
     @endfor
-  @endfor
+  </section>
 @endif
 @if(!report.listMuteMatches().isEmpty())
   <h2>Mutes</h2>

@@ -54,11 +54,14 @@ th { overflow-wrap: normal; }
 .columns .rows { font-size: 13px; }
 .number, .sweep tr > :nth-child(2), .sweep tr > :last-child { text-align: right; white-space: nowrap; }
 .group + .group { margin-top: 8px; padding-top: 8px; border-top: 1px solid var(--rule); }
-.group ul { margin: 4px 0 0; padding-left: 20px; }
+/* The browser lays out only the visible ones of thousands of entries. */
+.entry { padding: 3px 0; content-visibility: auto; contain-intrinsic-size: auto 47px; }
+.entry:not(:first-child) { margin-left: 20px; }
+.entry:target { background: var(--blue-tint); }
 .id, .badges, .sweep { white-space: nowrap; }
 .changed { background: var(--red-tint); }
 .scroll, .timeline { overflow-x: auto; }
-.badge, .profile { padding: 1px 8px; border-radius: 10px; background: var(--rule); font-size: 12px; }
+.badge { padding: 1px 8px; border-radius: 10px; background: var(--rule); font-size: 12px; }
 .badge { font-weight: 600; white-space: nowrap; }
 .badge:is(.ok, .fixed, .correct) { background: var(--green-tint); color: var(--green); }
 .badge:is(.error, .incorrect, .inconsistency) { background: var(--red-tint); color: var(--red); }

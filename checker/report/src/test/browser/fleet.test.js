@@ -139,6 +139,7 @@ test("a time-limited campaign gets its verdict without its client, and its marku
   assert.match(scenario, /steps/);
   await page.goto(url);
   await page.getByText("Open the report").click();
+  await page.click("#index .entry a");
   const download = page.waitForEvent("download");
   await page.locator(".scenario-file").click();
   assert.equal(fs.readFileSync(await (await download).path(), "utf8").trim(), scenario);

@@ -36,9 +36,13 @@ async function openReport(name, expectedStatus, args) {
 test("a finding shows its crash, source lines, disk and voters", async () => {
   const library = readOutput("mutants/build", "mutants/snapshot-and-voters-saved-separately.patch");
   const { page, directory } = await openReport("finding", 1, ["examples/retained-voter.yaml", "--library", library, "--fail-fast"]);
+  assert.equal(await page.textContent("#verdict"), "violation");
+  assert.match(await page.innerText("#inputs"), /saved-separately.*\.jar[^]*retained-voter\.yaml, seed \d+[^]*none[^]*situations never reached/);
+  const title = await page.textContent("#index .entry a");
+  await page.click("#index .entry a");
   const finding = page.locator(".finding");
 
-  assert.equal(await page.textContent("#verdict"), "violation");
+  assert.equal(await page.textContent("h1"), title);
   assert.equal(await finding.locator("svg .marker-crash").count(), 1);
   assert.match(await finding.locator(".calls").innerText(), /rename [^]*\.java:\d+[^]*Files\.move[^]*on B, phase install[^]*never ran/);
   assert.match(await finding.locator(".files").innerText(), /\.snapshot/);
@@ -46,7 +50,6 @@ test("a finding shows its crash, source lines, disk and voters", async () => {
   assert.match(await finding.locator(".answers").innerText(), /vote\s+correct\s+term \d+, /);
   assert.match(await finding.locator(".suspects").innerText(), /\.java:\d+/);
   assert.match(await finding.locator(".undrawn").innerText(), /isolate/);
-  assert.match(await page.innerText("#inputs"), /saved-separately.*\.jar[^]*retained-voter\.yaml, seed \d+[^]*none[^]*situations never reached/);
   const copy = `${directory}-copy`;
   fs.cpSync(directory, copy, { recursive: true });
   const [, ...replayArguments] = (await finding.locator(".command").innerText()).split(" ");
@@ -78,11 +81,15 @@ test("a campaign with only muted findings says so, and lists its groups and mute
   const muted = ["unsynced-write of snapshot/*", "no-progress: *"].map((signature) => ({ signature, reason: "The fix is in review", until: "2999-01-01" }));
   const config = writeConfig("muted", { runs: 40, disk: { model: "linux" }, faults: { io_errors: 0 }, muted });
   const library = readOutput("mutants/build", "mutants/snapshot-published-unsynced.patch");
-  const { page } = await openReport("muted", 4, [config, "--library", library]);
+  const { page, directory } = await openReport("muted", 4, [config, "--library", library]);
 
   assert.match(await page.innerText("h1"), /known-violations\s+about 1 bug \(\d findings\)/i);
   assert.match(await page.innerText("#mute-warning"), /another bug can share/);
   assert.equal(await page.locator("#index .group").count(), 1);
+  for (const { id, title, severity } of JSON.parse(fs.readFileSync(path.join(directory, "summary.json"), "utf8")).findings) {
+    assert.equal(await page.textContent(`#${id} a`), title);
+    assert.deepEqual(await page.locator(`#${id} .badge`).allTextContents(), [severity.replace("-", " "), "muted"]);
+  }
   assert.match(await page.innerText("#mutes"), /snapshot\/\* matches unsynced-write-[^]*no-progress: \* matches no finding/);
   await page.setViewportSize({ width: 390, height: 1500 });
   await page.screenshot({ path: path.join(outputRoot, "muted-narrow.png") });
@@ -96,7 +103,9 @@ test("markup in an exception and a profile name stays text", async () => {
   const { page, directory, stdout } = await openReport("markup", 1, [config, "--library", library, "--fail-fast"]);
 
   assert.equal(await page.locator("#injected, script, img").count(), 0);
-  assert.equal(await page.textContent(".profile"), name);
+  assert.equal(await page.textContent(".profiles"), name);
+  await page.click("#index .entry a");
+  assert.equal(await page.locator("#injected, script, img").count(), 0);
   assert.ok((await page.textContent(".message")).includes(`</title></svg><img id=injected src=x> "' &amp; ]]>`));
   assert.ok(!stdout.includes("\x1b"), "a terminal escape was printed");
   const failure = await page.evaluate(

@@ -234,9 +234,13 @@ class CheckedInputsIT {
   }
 
   private static void assertPageCommandViolates(Path output) throws IOException {
+    Matcher link =
+        Pattern.compile("href=\"(findings/.*?)\"")
+            .matcher(Files.readString(output.resolve("report.html")));
+    assertThat(link.find()).isTrue();
     Matcher matcher =
         Pattern.compile("<pre class=\"command\">(.*?)</pre>")
-            .matcher(Files.readString(output.resolve("report.html")));
+            .matcher(Files.readString(output.resolve(link.group(1))));
     assertThat(matcher.find()).isTrue();
     new Launcher(output)
         .runProcess(

@@ -25,7 +25,12 @@ class HandoverIT {
         .runCommand("check", Launcher.DECIDING_CASE, "--fail-fast", "--library", mutant)
         .assertStatus(1);
     try (Stream<Path> files = Files.list(directory.resolve("crashpoint-output/findings"))) {
-      finding = files.sorted().findFirst().orElseThrow();
+      finding =
+          files
+              .filter(file -> file.toString().endsWith(".yaml"))
+              .sorted()
+              .findFirst()
+              .orElseThrow();
     }
   }
 

@@ -17,6 +17,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -104,10 +105,10 @@ public final class Crashpoint implements AutoCloseable {
         new LocalCampaign(build, inputs, request.threadCount(), progress -> {}, lines -> {})
             .runCampaign(null);
     for (ReportedFinding reported : report.findings()) {
-      for (Map.Entry<String, String> file : reported.formatFiles().entrySet()) {
+      for (Map.Entry<String, StoredText> file : reported.evidence().files().entrySet()) {
         DurableFiles.writeFile(
             outputDirectory.resolve(file.getKey()),
-            new ByteArrayInputStream(file.getValue().getBytes(StandardCharsets.UTF_8)),
+            new ByteArrayInputStream(file.getValue().readText().getBytes(StandardCharsets.UTF_8)),
             UUID.randomUUID() + ".partial");
       }
     }

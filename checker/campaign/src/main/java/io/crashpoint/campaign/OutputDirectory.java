@@ -6,6 +6,7 @@ import io.crashpoint.campaign.output.DurableFiles;
 import io.crashpoint.campaign.output.FileManifest;
 import io.crashpoint.campaign.output.OutputLock;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.evidence.StoredText;
 import java.io.BufferedWriter;
 import java.io.ByteArrayInputStream;
 import java.io.Closeable;
@@ -15,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -36,6 +38,8 @@ public final class OutputDirectory implements Closeable {
   public static final String HTML = "report.html";
   static final String JUNIT = "junit.xml";
   static final String FINDINGS = "findings";
+
+  private static final int FILES_PER_BATCH = 500;
 
   private final Path path;
   private final Path backupDirectory;
@@ -143,9 +147,11 @@ public final class OutputDirectory implements Closeable {
 
   /** Writes {@code report} and all that makes this the baseline of a later campaign. */
   public void writeReport(CampaignReport report, Build build) throws IOException {
-    Map<String, byte[]> files = new TreeMap<>();
-    ReportFiles.formatFiles(report, build)
-        .forEach((name, text) -> files.put(name, text.getBytes(StandardCharsets.UTF_8)));
+    Map<String, StoredText> texts = ReportFiles.formatFiles(report, build);
+    for (Map<String, StoredText> batch : removeFindingBatches(texts)) {
+      writeBatch(encodeTexts(batch));
+    }
+    Map<String, byte[]> files = encodeTexts(texts);
     if (!report.findings().isEmpty()) {
       for (Map.Entry<String, Path> jar : SavedBuilds.listJars(build.bundle()).entrySet()) {
         files.put(jar.getKey(), Files.readAllBytes(jar.getValue()));
@@ -154,22 +160,58 @@ public final class OutputDirectory implements Closeable {
     writeFiles(files);
   }
 
-  /** Durably writes the files of a finished campaign, which {@code files} has by relative path. */
+  private static Map<String, byte[]> encodeTexts(Map<String, StoredText> texts) {
+    Map<String, byte[]> files = new TreeMap<>();
+    texts.forEach(
+        (name, text) -> files.put(name, text.readText().getBytes(StandardCharsets.UTF_8)));
+    return files;
+  }
+
+  /**
+   * Removes the files in findings/ from {@code files}, and returns them in batches for {@link
+   * #writeBatch}. All of them together may not fit in the heap.
+   */
+  public static <T> List<Map<String, T>> removeFindingBatches(Map<String, T> files) {
+    List<Map<String, T>> batches = new ArrayList<>();
+    List<String> names =
+        files.keySet().stream().filter(name -> name.startsWith(FINDINGS + "/")).toList();
+    for (int index = 0; index < names.size(); index++) {
+      if (index % FILES_PER_BATCH == 0) {
+        batches.add(new TreeMap<>());
+      }
+      batches.get(batches.size() - 1).put(names.get(index), files.remove(names.get(index)));
+    }
+    return batches;
+  }
+
+  /**
+   * Durably writes the last files of a finished campaign, which {@code files} has by relative path.
+   */
   public void writeFiles(Map<String, byte[]> files) throws IOException {
+    FileManifest manifest = new FileManifest(path);
+    // The reports must not be lost because someone has deleted the list of runs.
+    if (Files.exists(path.resolve(RUNS))) {
+      DurableFiles.syncPath(path.resolve(RUNS));
+      manifest.addFile(RUNS, Files.newInputStream(path.resolve(RUNS)));
+    }
+    writeListedFiles(manifest, files);
+  }
+
+  /** Durably writes some of a campaign's files, before {@link #writeFiles}. */
+  public void writeBatch(Map<String, byte[]> files) throws IOException {
+    writeListedFiles(new FileManifest(path), files);
+  }
+
+  private void writeListedFiles(FileManifest manifest, Map<String, byte[]> files)
+      throws IOException {
     List<String> names =
         files.keySet().stream().sorted(Comparator.comparing(SUMMARY::equals)).toList();
-    FileManifest manifest = new FileManifest(path);
     for (String name : names) {
       manifest.addFile(name, new ByteArrayInputStream(files.get(name)));
       if (Files.exists(path.resolve(name), LinkOption.NOFOLLOW_LINKS)
           && !manifest.isUnmodified(name)) {
         DurableFiles.moveFile(path.resolve(name), backupDirectory.resolve(name));
       }
-    }
-    // The reports must not be lost because someone has deleted the list of runs.
-    if (Files.exists(path.resolve(RUNS))) {
-      DurableFiles.syncPath(path.resolve(RUNS));
-      manifest.addFile(RUNS, Files.newInputStream(path.resolve(RUNS)));
     }
     manifest.writeTo(path);
     for (String name : names) {

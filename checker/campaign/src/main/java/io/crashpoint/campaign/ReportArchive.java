@@ -45,7 +45,7 @@ final class ReportArchive {
           OutputDirectory.HTML,
           OutputDirectory.JUNIT);
   private static final Pattern FINDING_NAME =
-      Pattern.compile(OutputDirectory.FINDINGS + "/[a-z-]+-[0-9a-f]{6,12}\\.(yaml|log)");
+      Pattern.compile(OutputDirectory.FINDINGS + "/[a-z-]+-[0-9a-f]{6,12}\\.(yaml|log|html)");
 
   private ReportArchive() {}
 

@@ -8,9 +8,11 @@ import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.report.xml.JUnitWriter;
 import java.io.IOException;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -19,29 +21,33 @@ public final class ReportFiles {
   private ReportFiles() {}
 
   /** Returns the text of each file by its path in the output directory. */
-  public static SortedMap<String, String> formatFiles(CampaignReport report, Build build)
+  public static SortedMap<String, StoredText> formatFiles(CampaignReport report, Build build)
       throws IOException {
-    SortedMap<String, String> files = new TreeMap<>();
+    SortedMap<String, StoredText> files = new TreeMap<>();
     for (ReportedFinding finding : report.findings()) {
+      files.put(OutputDirectory.FINDINGS + "/" + finding.getPageName(), finding.evidence().page());
       finding
-          .formatFiles()
+          .evidence()
+          .files()
           .forEach((name, text) -> files.put(OutputDirectory.FINDINGS + "/" + name, text));
     }
+    Map<String, String> texts = new TreeMap<>();
     // A finding leaves the baseline only as fixed.
     for (EarlierFinding earlier : report.listAbsentFindings()) {
       if (earlier.status() != FindingStatus.FIXED && earlier.baselineText() != null) {
-        files.putIfAbsent(
+        texts.putIfAbsent(
             OutputDirectory.FINDINGS + "/" + earlier.id() + ".yaml", earlier.baselineText());
       }
     }
-    files.put(OutputDirectory.HTML, HtmlReport.renderReport(report));
-    files.put(OutputDirectory.JUNIT, JUnitWriter.formatReport(report));
-    files.put(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
+    texts.put(OutputDirectory.HTML, HtmlReport.renderReport(report));
+    texts.put(OutputDirectory.JUNIT, JUnitWriter.formatReport(report));
+    texts.put(CorpusFile.NAME, CorpusFile.formatSeeds(report.totals().getCorpus().listSeeds()));
     // A campaign that stopped at its first finding does not read the whole library.
     if (report.uncoveredSites() != null) {
-      files.put(ChangedCode.FILE_NAME, ChangedCode.formatLines(build.bundle()));
+      texts.put(ChangedCode.FILE_NAME, ChangedCode.formatLines(build.bundle()));
     }
-    files.put(OutputDirectory.SUMMARY, SummaryWriter.formatSummary(report));
+    texts.put(OutputDirectory.SUMMARY, SummaryWriter.formatSummary(report));
+    texts.forEach((name, text) -> files.putIfAbsent(name, StoredText.wrapText(text)));
     return files;
   }
 }

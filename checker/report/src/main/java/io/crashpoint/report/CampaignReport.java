@@ -14,9 +14,12 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +79,13 @@ public record CampaignReport(
   }
 
   private boolean hasUnconfirmedViolation() {
-    List<String> confirmedIds = findings.stream().map(ReportedFinding::getId).toList();
+    Set<String> confirmedIds = collectFindingIds();
     return (findings.isEmpty() && totals.getRunCount(Verdict.VIOLATION) > 0)
         || totals.getFindingGroups().stream().anyMatch(group -> !confirmedIds.contains(group.id()));
+  }
+
+  private Set<String> collectFindingIds() {
+    return findings.stream().map(ReportedFinding::getId).collect(Collectors.toSet());
   }
 
   public CampaignReport withCommands(ReplayCommands otherCommands) {
@@ -139,13 +146,11 @@ public record CampaignReport(
 
   /** Returns the earlier findings that are not among {@link #findings}. */
   public List<EarlierFinding> listAbsentFindings() {
+    Set<String> findingIds = collectFindingIds();
     return earlierFindings == null
         ? List.of()
         : earlierFindings.stream()
-            .filter(
-                earlier ->
-                    findings.stream()
-                        .noneMatch(finding -> earlier.findingIds().contains(finding.getId())))
+            .filter(earlier -> Collections.disjoint(findingIds, earlier.findingIds()))
             .toList();
   }
 
@@ -194,9 +199,17 @@ public record CampaignReport(
 
   /** Returns an element for the configuration's list "muted" that matches only {@code finding}. */
   public String formatMute(ReportedFinding finding) {
+    return formatMute(finding.getSignature(), time);
+  }
+
+  /**
+   * Does the same for a finding with {@code signature}, in a report that is made at {@code time}.
+   */
+  public static String formatMute(String signature, Instant time) {
     return "- {signature: '%s', reason: known bug, until: %s}"
         .formatted(
-            finding.getSignature().replace("'", "''"), getDate().plusDays(SUGGESTED_MUTE_DAYS));
+            signature.replace("'", "''"),
+            LocalDate.ofInstant(time, ZoneOffset.UTC).plusDays(SUGGESTED_MUTE_DAYS));
   }
 
   private LocalDate getDate() {

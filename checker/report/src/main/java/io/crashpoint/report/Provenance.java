@@ -15,9 +15,9 @@ public record Provenance(
     List<String> libraryJarNames,
     @Nullable Path baselineDirectory,
     ReplayCommands portableCommands) {
-  /** Returns the command that replays {@code finding} from within the output directory. */
-  public String formatPortableCommand(ReportedFinding finding) {
-    Path file = finding.file().toAbsolutePath();
+  /** Returns the command that replays {@code findingFile} from within the output directory. */
+  public String formatPortableCommand(Path findingFile) {
+    Path file = findingFile.toAbsolutePath();
     return portableCommands.formatFileCommand(
         file.subpath(file.getNameCount() - 2, file.getNameCount()));
   }

@@ -4,10 +4,9 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.report.evidence.RenderedEvidence;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
-import io.crashpoint.triage.grouping.FindingClues;
+import io.crashpoint.triage.grouping.GroupingFeatures;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +40,9 @@ public record ReportedFinding(
     return finding.cause().signature();
   }
 
-  /** Returns the content of {@code file}, and of the library's log if it has one, by file name. */
-  public Map<String, String> formatFiles() {
-    List<String> logLines = evidence.logLines();
-    return logLines.isEmpty()
-        ? Map.of(getId() + ".yaml", fileText)
-        : Map.of(getId() + ".yaml", fileText, getId() + ".log", String.join("\n", logLines) + "\n");
+  /** Returns the name of the finding's page, which is in the directory of {@code file}. */
+  public String getPageName() {
+    return getId() + ".html";
   }
 
   ReportedFinding withCommands(ReplayCommands commands) {
@@ -65,8 +61,8 @@ public record ReportedFinding(
     return finding.group().runCount();
   }
 
-  FindingClues getClues() {
-    return new FindingClues(
+  GroupingFeatures getGroupingFeatures() {
+    return new GroupingFeatures(
         finding.cause(),
         getRule(),
         finding.group().symptomIds(),

@@ -31,7 +31,7 @@ public record ReportedGroup(
                     EarlierFinding::group, LinkedHashMap::new, Collectors.toList()));
     List<ReportedGroup> groups = new ArrayList<>();
     for (List<ReportedFinding> findings :
-        Grouper.groupFindings(report.findings(), ReportedFinding::getClues)) {
+        Grouper.groupFindings(report.findings(), ReportedFinding::getGroupingFeatures)) {
       List<EarlierFinding> earlier =
           findings.stream().flatMap(finding -> report.findEarlier(finding).stream()).toList();
       List<EarlierFinding> absent = new ArrayList<>();

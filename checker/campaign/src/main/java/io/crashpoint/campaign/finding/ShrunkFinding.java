@@ -4,11 +4,14 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.RenderedEvidence;
+import io.crashpoint.report.evidence.StoredText;
+import io.crashpoint.report.html.FindingPage;
 import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -28,8 +31,11 @@ import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A finding that is shrunk and located, as plain values. Each method runs on the calling thread or
@@ -52,7 +58,7 @@ public record ShrunkFinding(
     long traceDigest,
     int faultCount,
     List<CodeLocation> suspectedLocations,
-    EvidenceSource evidence,
+    RenderedEvidence evidence,
     double cpuSeconds) {
   /**
    * Shrinks an example of {@code group}, ranks the suspect lines, and collects the evidence.
@@ -61,6 +67,8 @@ public record ShrunkFinding(
    * @param isMain whether the user passed {@code config}, which is not so for an included file or a
    *     rerun
    * @param changedMethods see {@link Baseline#listSuspectedChanges}
+   * @param replayCommand the command that the finding's page shows
+   * @param reportTime see {@link CampaignReport#time}
    * @throws IllegalStateException if the example does not replay
    */
   public static ShrunkFinding shrinkGroup(
@@ -68,7 +76,9 @@ public record ShrunkFinding(
       CampaignConfig config,
       boolean isMain,
       FindingGroup group,
-      Set<String> changedMethods) {
+      Set<String> changedMethods,
+      String replayCommand,
+      Instant reportTime) {
     return WatchedTask.callWatched(
         "shrinking",
         () -> {
@@ -97,7 +107,15 @@ public record ShrunkFinding(
                     build.createFactory(ownConfig).formatSeed(Schedule.createFresh(0, 0)));
           }
           String fileText = finding.formatFile(build.bundle().name(), build.id());
-          RenderedEvidence evidence = renderEvidence(build, finding, fileText);
+          RenderedEvidence evidence =
+              renderEvidence(
+                  new FindingPage(
+                      finding,
+                      collectEvidence(build, finding, fileText),
+                      locations,
+                      fileText,
+                      CampaignReport.formatMute(finding.cause().signature(), reportTime),
+                      replayCommand));
           return new ShrunkFinding(
               finding.cause(),
               evidence.violation().message(),
@@ -107,7 +125,7 @@ public record ShrunkFinding(
               finding.traceDigest(),
               finding.faultCount(),
               locations,
-              () -> evidence,
+              evidence,
               (SimulationThreads.getCpuNanos() - startNanos) / 1e9);
         });
   }
@@ -130,7 +148,7 @@ public record ShrunkFinding(
   }
 
   /** Replays {@code fileText}, the file of {@code finding}. */
-  private static RenderedEvidence renderEvidence(Build build, Finding finding, String fileText) {
+  private static Evidence collectEvidence(Build build, Finding finding, String fileText) {
     Evidence evidence =
         Evidence.collectEvidence(
             build.target(),
@@ -141,13 +159,24 @@ public record ShrunkFinding(
         finding.traceDigest(),
         RunResult.formatDigest(evidence.outcome().traceDigest()),
         "its finding file");
+    return evidence;
+  }
+
+  private static RenderedEvidence renderEvidence(FindingPage page) {
+    Evidence evidence = page.evidence();
+    String id = page.finding().group().id();
+    SortedMap<String, StoredText> files = new TreeMap<>();
+    files.put(id + ".yaml", StoredText.wrapText(page.fileText()));
+    List<String> logLines = evidence.log().formatLines();
+    if (!logLines.isEmpty()) {
+      files.put(id + ".log", StoredText.wrapText(String.join("\n", logLines) + "\n"));
+    }
     return new RenderedEvidence(
         evidence.getViolation(),
         evidence.diskRequirement().model(),
-        evidence.describeDiskModel(),
-        ViolationText.formatEvidence(evidence),
-        HtmlReport.renderEvidence(evidence, finding.cause()),
-        evidence.log().formatLines());
+        StoredText.wrapText(ViolationText.formatEvidence(evidence)),
+        StoredText.wrapText(HtmlReport.renderFinding(page)),
+        files);
   }
 
   private static void checkDigest(long traceDigest, String actualDigest, String source) {
@@ -165,7 +194,7 @@ public record ShrunkFinding(
    */
   public ReportedFinding createReportedFinding(
       Build build, FindingGroup group, ReplayCommands commands, Path findingsDirectory) {
-    RenderedEvidence rendered = evidence.readEvidence();
+
     Path file = findingsDirectory.resolve(group.id() + ".yaml");
     return new ReportedFinding(
         new Finding(
@@ -173,11 +202,11 @@ public record ShrunkFinding(
             cause,
             seed,
             build.createScenario(ConfigReader.parse(cause.id(), fileText)),
-            rendered.violation(),
+            evidence.violation(),
             traceDigest,
             faultCount),
         suspectedLocations,
-        rendered,
+        evidence,
         file,
         fileText,
         ownConfig ? file : commands.configFile(),

@@ -112,10 +112,11 @@ public final class FleetCampaign {
     CampaignOutcome outcome = host.followCampaign(campaignId, listener.andThen(lastProgress::set));
     long runCount = Objects.requireNonNull(lastProgress.get()).runCount();
     downloadRuns(host, campaignId, output, runCount);
-    Map<String, byte[]> files = new TreeMap<>();
-    for (Map.Entry<String, String> file : outcome.files().entrySet()) {
-      files.put(file.getKey(), host.readArtifact(file.getValue()));
+    Map<String, String> hashes = new TreeMap<>(outcome.files());
+    for (Map<String, String> batch : OutputDirectory.removeFindingBatches(hashes)) {
+      output.writeBatch(ParallelTransfers.transferValues(batch, host::readArtifact));
     }
+    Map<String, byte[]> files = ParallelTransfers.transferValues(hashes, host::readArtifact);
     Path findings = OutputDirectory.locateFindings(output.getPath());
     // The campaign of an earlier release has neither file.
     String report =
@@ -128,7 +129,7 @@ public final class FleetCampaign {
                 + outcome.headline()
                 + "\n");
     Path submitted = Path.of(removeText(files, FINDINGS_PATH, findings.toString()));
-    ReportPaths paths = new ReportPaths(submitted, findings, files.keySet());
+    ReportPaths paths = new ReportPaths(submitted, findings, outcome.files().keySet());
     files.replaceAll(paths::rewriteFile);
     files.computeIfAbsent(
         OutputDirectory.SUMMARY, name -> formatMigratedSummary(outcome, runCount));

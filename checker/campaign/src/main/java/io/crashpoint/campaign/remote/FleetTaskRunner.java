@@ -19,6 +19,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Usage;
+import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.ArtifactStore;
@@ -39,14 +40,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -62,8 +58,6 @@ public final class FleetTaskRunner implements TaskRunner {
       return new FleetTaskRunner(specification, artifacts);
     }
   }
-
-  private static final int UPLOAD_THREAD_COUNT = 4;
 
   private final ArtifactStore artifacts;
   private final TaskCodec codec;
@@ -236,13 +230,16 @@ public final class FleetTaskRunner implements TaskRunner {
             state.getMainSearch().getTotals().getRunCpuNanos() / 1e9,
             input.retriedTaskCount());
     CampaignReport report = StateReports.createReport(build, inputs, state, () -> usage);
-    SortedMap<String, String> files = ReportFiles.formatFiles(report, build);
-    files.put(
+    Map<String, StoredText> texts = ReportFiles.formatFiles(report, build);
+    texts.put(
         FleetCampaign.TERMINAL_REPORT,
-        TerminalReport.formatCampaign(
-            report, inputs.findingsDirectory().resolveSibling(OutputDirectory.HTML)));
-    files.put(FleetCampaign.FINDINGS_PATH, inputs.findingsDirectory().toString());
-    replaceWithHashes(files);
+        StoredText.wrapText(
+            TerminalReport.formatCampaign(
+                report, inputs.findingsDirectory().resolveSibling(OutputDirectory.HTML))));
+    texts.put(
+        FleetCampaign.FINDINGS_PATH, StoredText.wrapText(inputs.findingsDirectory().toString()));
+    SortedMap<String, String> files =
+        ParallelTransfers.transferValues(texts, text -> TextArtifact.writeText(artifacts, text));
     if (!report.findings().isEmpty()) {
       SavedBuilds.listJars(build.bundle())
           .forEach((path, jar) -> files.put(path, CampaignSpecification.getHash(jar)));
@@ -255,31 +252,6 @@ public final class FleetTaskRunner implements TaskRunner {
             .map(check -> check.name() + ": " + check.detail())
             .toList(),
         files);
-  }
-
-  /**
-   * Stores each text of {@code files} as an artifact. Each waits for a commit, so several are sent
-   * at once.
-   */
-  private void replaceWithHashes(Map<String, String> files)
-      throws IOException, InterruptedException {
-    ExecutorService pool = Executors.newFixedThreadPool(UPLOAD_THREAD_COUNT);
-    try {
-      Map<String, Future<String>> hashes = new HashMap<>();
-      files.forEach(
-          (path, text) ->
-              hashes.put(
-                  path,
-                  pool.submit(
-                      () -> artifacts.writeArtifact(text.getBytes(StandardCharsets.UTF_8)))));
-      for (Map.Entry<String, Future<String>> hash : hashes.entrySet()) {
-        files.put(hash.getKey(), hash.getValue().get());
-      }
-    } catch (ExecutionException exception) {
-      throw new IOException("cannot store an output file: " + exception.getCause(), exception);
-    } finally {
-      pool.shutdownNow();
-    }
   }
 
   /** Returns a gzip member, or nothing for no lines. A sequence of members is one gzip file. */

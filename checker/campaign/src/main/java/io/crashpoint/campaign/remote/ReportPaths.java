@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Replaces the submitter's output directory in a fleet's reports by that of this client.
@@ -37,17 +39,21 @@ record ReportPaths(Path submittedFindings, Path downloadedFindings, Collection<S
     return text.getBytes(StandardCharsets.UTF_8);
   }
 
+  /** {@code formatter} neither quotes nor escapes an id, so one pass finds the files of all ids. */
   private String replaceFindingPaths(String text, Function<Path, String> formatter) {
-    String result = text;
-    for (String name : fileNames) {
-      if (name.endsWith(".yaml")) {
-        result =
-            result.replace(
-                formatter.apply(submittedFindings.resolveSibling(name)),
-                formatter.apply(downloadedFindings.resolveSibling(name)));
-      }
-    }
-    return result;
+    String sample = formatter.apply(submittedFindings.resolve("ID.yaml"));
+    int idIndex = sample.lastIndexOf("ID.yaml");
+    return Pattern.compile(
+            Pattern.quote(sample.substring(0, idIndex))
+                + "([\\w-]+\\.yaml)"
+                + Pattern.quote(sample.substring(idIndex + "ID.yaml".length())))
+        .matcher(text)
+        .replaceAll(
+            match ->
+                Matcher.quoteReplacement(
+                    fileNames.contains(submittedFindings.getFileName() + "/" + match.group(1))
+                        ? formatter.apply(downloadedFindings.resolve(match.group(1)))
+                        : match.group()));
   }
 
   /** Returns the part of a replay command between the program and the target's arguments. */

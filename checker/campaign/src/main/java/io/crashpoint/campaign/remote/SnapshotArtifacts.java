@@ -23,7 +23,7 @@ final class SnapshotArtifacts {
     this.artifacts = artifacts;
   }
 
-  /** Returns a codec that encodes snapshots, evidence and summary batches as their hashes. */
+  /** Returns a codec that encodes snapshots, texts and summary batches as their hashes. */
   TaskCodec createCodec() {
     return createArtifactCodec(this::writeSnapshot, this::readSnapshot);
   }
@@ -38,8 +38,8 @@ final class SnapshotArtifacts {
     return new TaskCodec(
         writer,
         reader,
-        source -> EvidenceArtifact.writeEvidence(artifacts, codec, source),
-        hash -> new EvidenceArtifact(artifacts, codec, hash),
+        text -> TextArtifact.writeText(artifacts, text),
+        hash -> new TextArtifact(artifacts, hash),
         batch -> SummaryBatchArtifact.writeBatch(artifacts, codec, batch),
         hash -> new SummaryBatchArtifact(artifacts, codec, hash));
   }

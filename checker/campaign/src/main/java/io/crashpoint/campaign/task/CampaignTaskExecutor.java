@@ -25,6 +25,7 @@ import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.TaskContext;
 import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -188,7 +189,11 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         task.findConfig(build, inputs),
         !task.fromRerun() && task.sourceIndex() == 0,
         task.group(),
-        baseline == null ? Set.of() : baseline.listSuspectedChanges(task.group().id()));
+        baseline == null ? Set.of() : baseline.listSuspectedChanges(task.group().id()),
+        inputs
+            .provenance()
+            .formatPortableCommand(inputs.findingsDirectory().resolve(task.group().id() + ".yaml")),
+        Instant.ofEpochMilli(inputs.startTimeMillis()));
   }
 
   private long repeatRun(String seed) {

@@ -12,10 +12,9 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.smile.SmileGenerator;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
-import io.crashpoint.campaign.finding.EvidenceSource;
 import io.crashpoint.explorer.SearchSnapshot;
 import io.crashpoint.explorer.plan.SummaryBatch;
-import io.crashpoint.report.evidence.RenderedEvidence;
+import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -44,24 +43,20 @@ public final class TaskCodec {
   private final ObjectMapper mapper;
 
   public TaskCodec() {
-    addConversion(
-        EvidenceSource.class,
-        RenderedEvidence.class,
-        EvidenceSource::readEvidence,
-        evidence -> () -> evidence);
+    addConversion(StoredText.class, String.class, StoredText::readText, StoredText::wrapText);
     mapper = createMapper();
   }
 
-  /** Encodes snapshots, evidence and summary batches as the hashes that their writers give them. */
+  /** Encodes snapshots, texts and summary batches as the hashes that their writers give them. */
   public TaskCodec(
       Function<SearchSnapshot, String> writer,
       Function<String, SearchSnapshot> reader,
-      Function<EvidenceSource, String> evidenceWriter,
-      Function<String, EvidenceSource> evidenceReader,
+      Function<StoredText, String> textWriter,
+      Function<String, StoredText> textReader,
       Function<SummaryBatch, String> batchWriter,
       Function<String, SummaryBatch> batchReader) {
     addConversion(SummaryBatch.class, String.class, batchWriter, batchReader);
-    addConversion(EvidenceSource.class, String.class, evidenceWriter, evidenceReader);
+    addConversion(StoredText.class, String.class, textWriter, textReader);
     addConversion(SearchSnapshot.class, String.class, writer, reader);
     mapper = createMapper();
   }

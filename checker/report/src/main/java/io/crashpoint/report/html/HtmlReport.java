@@ -4,15 +4,13 @@ import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.crashpoint.report.CampaignReport;
-import io.crashpoint.report.evidence.Evidence;
-import io.crashpoint.triage.finding.Cause;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Map;
 
 /**
- * Renders one self-contained page. Its size depends on the findings and not on the run count. The
- * template engine escapes every value, and the page holds no script.
+ * Renders the index of a campaign, and a page for each finding. The template engine escapes every
+ * value, and no page holds a script or loads another file.
  */
 public final class HtmlReport {
   private HtmlReport() {}
@@ -21,9 +19,8 @@ public final class HtmlReport {
     return renderTemplate("report.jte", Map.of("report", report));
   }
 
-  /** Returns the part of a finding's card that shows its run. */
-  public static String renderEvidence(Evidence evidence, Cause cause) {
-    return renderTemplate("evidence.jte", Map.of("evidence", evidence, "cause", cause));
+  public static String renderFinding(FindingPage page) {
+    return renderTemplate("finding.jte", Map.of("page", page));
   }
 
   /** Encodes {@code text} for a data URL, so that a page needs no other file. */

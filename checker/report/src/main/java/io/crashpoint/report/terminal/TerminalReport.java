@@ -29,9 +29,14 @@ public final class TerminalReport {
         .forEach(
             (profile, rows) ->
                 paragraphs.add("profile " + profile + "\n" + SweepTable.formatTable(rows)));
-    report.listGroups().stream()
-        .filter(group -> !group.findings().isEmpty())
-        .forEach(group -> paragraphs.add(ViolationText.formatGroup(report, group)));
+    int explainedCount = 0;
+    for (ReportedGroup group : report.listGroups()) {
+      if (!group.findings().isEmpty()) {
+        boolean explained =
+            !report.isMuted(group) && explainedCount++ < ViolationText.MAX_EXPLAINED_COUNT;
+        paragraphs.add(ViolationText.formatGroup(report, group, explained));
+      }
+    }
     report.totals().getUndecidedExamples().stream()
         .limit(MAX_UNDECIDED_RUN_COUNT)
         .forEach(

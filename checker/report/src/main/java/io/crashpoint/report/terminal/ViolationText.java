@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats a violation like a compiler error: a headline, then labelled lines. */
 public final class ViolationText {
+  /** A text report explains so many findings. Each further one is explained only on its page. */
+  public static final int MAX_EXPLAINED_COUNT = 100;
+
   private static final int LABEL_WIDTH = 12;
   private static final int MAX_FAULT_COUNT = 3;
   private static final int MAX_LOSS_COUNT = 6;
@@ -50,11 +53,19 @@ public final class ViolationText {
     return result.appendField("replay", replayCommand).getText();
   }
 
+  /** Returns only the headline, the signature and the status of {@code reported}. */
+  public static String formatBriefFinding(CampaignReport report, ReportedFinding reported) {
+    return startText(reported.finding().violation())
+        .appendField("signature", reported.getSignature())
+        .appendStatus(report, reported)
+        .getText();
+  }
+
   /** Explains {@code reported}, with the runs that showed it. */
   public static String formatFinding(CampaignReport report, ReportedFinding reported) {
     ViolationText result = startText(reported.finding().violation());
     result.appendCause(reported.finding().cause(), reported.suspectedLocations());
-    result.text.append(reported.evidence().text());
+    result.text.append(reported.evidence().text().readText());
     result.appendList(
         "symptoms", List.copyOf(reported.finding().group().symptomIds()), MAX_LOSS_COUNT);
     return result
@@ -63,8 +74,11 @@ public final class ViolationText {
         .getText();
   }
 
-  /** Explains the first finding of {@code group} that is not muted, and lists the others. */
-  static String formatGroup(CampaignReport report, ReportedGroup group) {
+  /**
+   * Lists the findings of {@code group}. If {@code explained}, explains the first that is not
+   * muted.
+   */
+  static String formatGroup(CampaignReport report, ReportedGroup group, boolean explained) {
     StringBuilder text =
         new StringBuilder(
             "== "
@@ -76,15 +90,9 @@ public final class ViolationText {
     for (int index = 0; index < findings.size(); index++) {
       ReportedFinding finding = findings.get(index);
       text.append(
-          index == 0 && !report.isMuted(finding)
+          explained && index == 0 && !report.isMuted(finding)
               ? formatFinding(report, finding)
-              : (index == 0 ? "" : "also ")
-                  + formatHeadline(finding.finding().violation())
-                  + "\n"
-                  + new ViolationText()
-                      .appendField("signature", finding.getSignature())
-                      .appendStatus(report, finding)
-                      .getText());
+              : (index == 0 ? "" : "also ") + formatBriefFinding(report, finding));
     }
     return text.toString();
   }

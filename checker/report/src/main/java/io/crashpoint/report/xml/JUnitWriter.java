@@ -60,7 +60,9 @@ public final class JUnitWriter {
               finding.getId(),
               muted ? "skipped" : "failure",
               muted ? report.describeMute(finding) : finding.finding().violation().message(),
-              ViolationText.formatFinding(report, finding),
+              cases.size() < ViolationText.MAX_EXPLAINED_COUNT
+                  ? ViolationText.formatFinding(report, finding)
+                  : ViolationText.formatBriefFinding(report, finding),
               Math.min(
                   finding.shrinkCpuSeconds(),
                   report.usage().elapsedSeconds() / report.findings().size())));

@@ -1,8 +1,11 @@
 package io.crashpoint.triage.grouping;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -17,23 +20,37 @@ public final class Grouper {
    * unrelated bugs.
    */
   public static <T> List<List<T>> groupFindings(
-      List<T> findings, Function<T, FindingClues> cluesOfFinding) {
+      List<T> findings, Function<T, GroupingFeatures> featuresOfFinding) {
     List<List<T>> groups = new ArrayList<>();
+    List<GroupingFeatures> firstFeatures = new ArrayList<>();
+    Map<String, BitSet> groupIndexesByKey = new HashMap<>();
     for (T finding :
         findings.stream()
             .sorted(
                 Comparator.comparing(
-                    cluesOfFinding,
-                    Comparator.comparingLong(FindingClues::runCount)
+                    featuresOfFinding,
+                    Comparator.comparingLong(GroupingFeatures::runCount)
                         .reversed()
-                        .thenComparing(clues -> clues.cause().signature())))
+                        .thenComparing(features -> features.cause().signature())))
             .toList()) {
-      FindingClues clues = cluesOfFinding.apply(finding);
-      groups.stream()
-          .filter(group -> cluesOfFinding.apply(group.get(0)).isRelated(clues))
-          .findFirst()
-          .ifPresentOrElse(
-              group -> group.add(finding), () -> groups.add(new ArrayList<>(List.of(finding))));
+      GroupingFeatures features = featuresOfFinding.apply(finding);
+      List<BitSet> indexSets =
+          features.listKeys().stream()
+              .map(key -> groupIndexesByKey.computeIfAbsent(key, unused -> new BitSet()))
+              .toList();
+      BitSet candidates = new BitSet();
+      indexSets.forEach(candidates::or);
+      int groupIndex =
+          candidates.stream()
+              .filter(index -> firstFeatures.get(index).isRelated(features))
+              .findFirst()
+              .orElse(groups.size());
+      if (groupIndex == groups.size()) {
+        groups.add(new ArrayList<>());
+        firstFeatures.add(features);
+        indexSets.forEach(indexes -> indexes.set(groupIndex));
+      }
+      groups.get(groupIndex).add(finding);
     }
     return groups;
   }

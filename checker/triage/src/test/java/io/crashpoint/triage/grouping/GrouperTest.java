@@ -13,10 +13,10 @@ import org.junit.jupiter.api.Test;
 class GrouperTest {
   @Test
   void symptomsOfOneSuspectAreOneGroupUnderTheMostFrequent() {
-    FindingClues rare =
+    GroupingFeatures rare =
         createClues("wrong-snapshot-data", Rule.WRONG_SNAPSHOT_DATA, "a", 1, "apply");
-    FindingClues frequent = createClues("wrong-apply", Rule.WRONG_APPLY, "b", 9, "apply");
-    FindingClues other = createClues("stale-read", Rule.STALE_READ, "c", 5, "read", "apply");
+    GroupingFeatures frequent = createClues("wrong-apply", Rule.WRONG_APPLY, "b", 9, "apply");
+    GroupingFeatures other = createClues("stale-read", Rule.STALE_READ, "c", 5, "read", "apply");
 
     assertThat(groupFindings(rare, other, frequent))
         .containsExactly(List.of(frequent, rare), List.of(other));
@@ -42,13 +42,13 @@ class GrouperTest {
         .containsExactly(2, 1);
   }
 
-  private static List<List<FindingClues>> groupFindings(FindingClues... findings) {
+  private static List<List<GroupingFeatures>> groupFindings(GroupingFeatures... findings) {
     return Grouper.groupFindings(List.of(findings), clues -> clues);
   }
 
-  private static FindingClues createClues(
+  private static GroupingFeatures createClues(
       String signature, Rule rule, String symptomId, long runCount, String... methods) {
-    return new FindingClues(
+    return new GroupingFeatures(
         new Cause(signature, "", "", "", List.of(), List.of()),
         rule,
         Set.of(rule.getId() + symptomId),
