@@ -73,7 +73,8 @@ final class WorkerCommand implements Callable<Integer> {
         new ArrayList<>(List.of("-XX:MaxRAMPercentage=" + MemoryBudget.HEAP_PERCENT));
     if (!(javaOptions + System.getenv("JAVA_OPTS") + System.getenv("JAVA_TOOL_OPTIONS"))
         .matches("(?s).*\\+Use\\w+GC.*")) {
-      jvmOptions.add("-XX:+UseParallelGC");
+      // At its default time ratio, the collector grows the heap to its limit.
+      jvmOptions.addAll(List.of("-XX:+UseParallelGC", "-XX:GCTimeRatio=19"));
     }
     jvmOptions.addAll(ProcessSupervisor.listUserOptions());
     jvmOptions.addAll(javaOptions);
@@ -82,6 +83,7 @@ final class WorkerCommand implements Callable<Integer> {
           new WorkerSettings(
               directory,
               chooseThreadCount(),
+              memoryBytes,
               CoordinatorOptions.parseDuration("--run-timeout", runTimeout),
               jvmOptions,
               acknowledgementLog),

@@ -52,6 +52,7 @@ final class FleetTest {
   private ExecutorService workers = Executors.newCachedThreadPool();
   private final List<Path> logs = new ArrayList<>();
   private volatile boolean stopped;
+  private long memoryBytes = 4L << 30;
   private Ledger ledger;
   private Coordinator coordinator;
   private CoordinatorClient client;
@@ -250,6 +251,20 @@ final class FleetTest {
   }
 
   @Test
+  void failsOnlyTaskWhoseMemoryOutsideHeapExceedsLimit() throws Exception {
+    memoryBytes = 550 << 20;
+    startWorker(1, Duration.ofMinutes(1));
+    assertThat(
+            readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks("allocate direct", "0"))))
+        .satisfiesExactlyInAnyOrder(
+            line ->
+                assertThat(line)
+                    .startsWith(
+                        "0 in step allocate direct: the executor JVM exceeded its limit of 350 MiB"),
+            line -> assertThat(line).isEqualTo("1"));
+  }
+
+  @Test
   void executesNoTaskWithJarsOfAnotherBuild() throws Exception {
     startWorker(1, Duration.ofMinutes(1));
     readExecutorPid();
@@ -353,6 +368,7 @@ final class FleetTest {
         new WorkerSettings(
             workerDirectory,
             threadCount,
+            memoryBytes,
             runTimeout,
             Stream.concat(Stream.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), Stream.of(jvmOptions))
                 .toList(),

@@ -13,6 +13,7 @@ import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import io.crashpoint.task.TaskRunner;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,9 +26,9 @@ import java.util.stream.IntStream;
 
 /**
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
- * "hang", "allocate", "exit once" unless that step has failed, print the "pid" or the "property"
- * test.mode, "wait FILE" until FILE is deleted, "fault once FILE" before that wait, or copy the
- * artifact with a given hash. Its state is a line for each outcome.
+ * "hang", "allocate" heap, "allocate direct" memory, "exit once" unless that step has failed, print
+ * the "pid" or the "property" test.mode, "wait FILE" until FILE is deleted, "fault once FILE"
+ * before that wait, or copy the artifact with a given hash. Its state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   static Submission createSubmission(
@@ -120,6 +121,10 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
           waitUntilDeleted(Path.of(input.substring("wait ".length())));
         } else if (input.equals("allocate")) {
           attachment = encodeText(Integer.toString(new byte[600 << 20].length));
+        } else if (input.equals("allocate direct")) {
+          ByteBuffer buffer = ByteBuffer.allocateDirect(400 << 20);
+          Thread.sleep(5_000);
+          attachment = encodeText(Integer.toString(buffer.capacity()));
         } else if (input.equals("pid")) {
           attachment = encodeText(ProcessHandle.current().pid() + "\n");
         } else if (input.equals("property")) {

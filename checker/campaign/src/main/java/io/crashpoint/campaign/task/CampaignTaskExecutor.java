@@ -42,6 +42,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
   private final Build build;
   private final CampaignInputs inputs;
   private final ReplayJvmPool replayJvms;
+  private final DirectMemoryCollector directMemory = DirectMemoryCollector.startCollector();
   private final Map<Integer, RunExecutor> executorsBySearch = new ConcurrentHashMap<>();
   private final Map<Integer, SearchTaskRunner> runnersBySearch = new ConcurrentHashMap<>();
   private @Nullable Build canaryBuild;
@@ -207,6 +208,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    directMemory.close();
     replayJvms.close();
     if (canaryBuild != null) {
       canaryBuild.close();

@@ -40,6 +40,7 @@ final class ExecutorProcess implements AutoCloseable {
   private static final int OUT_OF_MEMORY_STATUS = 3;
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final long WATCH_INTERVAL_MILLIS = 500;
+  private static final long MEMORY_INTERVAL_MILLIS = 100;
 
   private final Process process;
   private final CampaignTransfers transfers;
@@ -54,9 +55,14 @@ final class ExecutorProcess implements AutoCloseable {
 
   private boolean ended;
   private volatile String abortMessage = "";
+  private volatile String memoryMessage = "";
 
   /** Empties {@code temporaryDirectory}, in which a killed predecessor has left its files. */
-  ExecutorProcess(List<String> jvmOptions, CampaignTransfers transfers, Path temporaryDirectory)
+  ExecutorProcess(
+      List<String> jvmOptions,
+      long memoryBytes,
+      CampaignTransfers transfers,
+      Path temporaryDirectory)
       throws IOException {
     this.transfers = transfers;
 
@@ -77,6 +83,32 @@ final class ExecutorProcess implements AutoCloseable {
     Thread reader = new Thread(this::readMessages, "executor-messages");
     reader.setDaemon(true);
     reader.start();
+    Thread memoryWatcher = new Thread(() -> watchMemory(memoryBytes), "executor-memory");
+    memoryWatcher.setDaemon(true);
+    memoryWatcher.start();
+  }
+
+  /**
+   * The library sees no failed allocation, so the limit can fail a task but never cause a finding.
+   */
+  private void watchMemory(long memoryBytes) {
+    ResidentMemory memory = new ResidentMemory(process.toHandle());
+    try {
+      long limitBytes = MemoryBudget.computeExecutorLimit(readiness.get().heapBytes(), memoryBytes);
+      while (!process.waitFor(MEMORY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        if (memory.readBytes() > limitBytes) {
+          memoryMessage =
+              "the executor JVM exceeded its limit of "
+                  + (limitBytes >> 20)
+                  + " MiB for heap, buffers and native memory; give the workers more memory";
+          close();
+        }
+      }
+    } catch (ExecutionException notStarted) {
+      close();
+    } catch (InterruptedException exception) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   synchronized boolean isAlive() {
@@ -180,7 +212,9 @@ final class ExecutorProcess implements AutoCloseable {
   private void reportExit(RunningTask task) {
     int status = process.onExit().join().exitValue();
     long heapBytes = readiness.join().heapBytes();
-    if (!abortMessage.isEmpty()) {
+    if (!memoryMessage.isEmpty()) {
+      task.failTask(Completion.Cause.TASK, memoryMessage);
+    } else if (!abortMessage.isEmpty()) {
       // Tasks that hang together must not each wait for a timeout of their own.
       task.failTask(
           task.isStepSlow() ? Completion.Cause.TASK : Completion.Cause.OTHER_TASK, abortMessage);

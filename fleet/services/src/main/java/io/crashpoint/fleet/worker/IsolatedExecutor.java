@@ -51,7 +51,9 @@ final class IsolatedExecutor implements AutoCloseable {
     this.settings = settings;
     this.transfers = transfers;
     this.temporaryDirectory = temporaryDirectory;
-    process = new ExecutorProcess(settings.jvmOptions(), transfers, temporaryDirectory);
+    process =
+        new ExecutorProcess(
+            settings.jvmOptions(), settings.memoryBytes(), transfers, temporaryDirectory);
     ExecutorMessage.Ready ready = process.waitUntilReady();
     heapBytes = ready.usableHeapBytes();
     checkerId = ready.checkerId();
@@ -112,8 +114,11 @@ final class IsolatedExecutor implements AutoCloseable {
     }
   }
 
+  /** The attempt that decides whether a run is an error must not inherit another task's memory. */
   private synchronized boolean needsNewProcess(Lease lease) {
-    return replacementDue || !systemProperties.equals(lease.systemProperties());
+    return replacementDue
+        || lease.heapBytes() == Lease.WHOLE_HEAP
+        || !systemProperties.equals(lease.systemProperties());
   }
 
   private synchronized void endProcess(Map<String, String> nextProperties) {
@@ -138,7 +143,8 @@ final class IsolatedExecutor implements AutoCloseable {
     if (!process.isAlive()) {
       List<String> jvmOptions = new ArrayList<>(settings.jvmOptions());
       systemProperties.forEach((name, value) -> jvmOptions.add("-D" + name + "=" + value));
-      process = new ExecutorProcess(jvmOptions, transfers, temporaryDirectory);
+      process =
+          new ExecutorProcess(jvmOptions, settings.memoryBytes(), transfers, temporaryDirectory);
       closedCampaignCount = 0;
       replacementDue = false;
     }

@@ -12,12 +12,23 @@ public final class MemoryBudget {
 
   private static final long MIN_MEMORY_BYTES = 1_700 * MIB;
   private static final long MIN_HEAP_BYTES = 512 * MIB;
+  private static final long WORKER_JVM_BYTES = 200 * MIB;
+  private static final long MIN_NON_HEAP_BYTES = 1_024 * MIB;
 
   private MemoryBudget() {}
 
   /** Throws {@link IllegalArgumentException} unless the default heap holds every generated run. */
   public static void checkMemory(long memoryBytes) {
     checkSize("the memory of this machine or container", memoryBytes, MIN_MEMORY_BYTES);
+  }
+
+  /**
+   * Returns the memory beyond which an executor JVM, with its children, is killed before the kernel
+   * kills the whole worker. It follows the heap, since workers may share {@code memoryBytes}.
+   */
+  static long computeExecutorLimit(long heapBytes, long memoryBytes) {
+    return Math.min(
+        heapBytes + Math.max(heapBytes / 2, MIN_NON_HEAP_BYTES), memoryBytes - WORKER_JVM_BYTES);
   }
 
   /** Throws {@link IllegalArgumentException} if the user's -Xmx is too small. */

@@ -23,4 +23,13 @@ final class MemoryBudgetTest {
     assertThatThrownBy(() -> MemoryBudget.checkHeap((512L << 20) - 1))
         .hasMessageContainingAll("has 511 MiB", "at least 512 MiB");
   }
+
+  @Test
+  void leavesRoomForWorkerBesideExecutor() {
+    assertThat(MemoryBudget.computeExecutorLimit(2_458L << 20, 4_096L << 20))
+        .isEqualTo(3_687L << 20);
+    assertThat(MemoryBudget.computeExecutorLimit(1_020L << 20, 1_700L << 20))
+        .isEqualTo(1_500L << 20);
+    assertThat(MemoryBudget.computeExecutorLimit(512L << 20, 64L << 30)).isEqualTo(1_536L << 20);
+  }
 }
