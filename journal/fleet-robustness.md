@@ -43,3 +43,33 @@ Two cases do not let both attempts run. A listed search task under a time limit 
 repetition could outlast the limit by minutes; its first attempt is cancelled. After the limit, the first attempt has been told to stop, so its
 result would be displaced anyway. It fails after 20 s, and the next worker gets 75 s. A run that really hangs now delays the verdict by
 95 s and a start, instead of 75 s. A machine that is slow but makes progress is not detected.
+
+## Overload
+
+With commits of 2 s, an exchange took longer than its timeout, and [nearly all work was thrown away](bugs/slow-store-collapses-fleet.md).
+
+| Option | Verdict |
+|---|---|
+| A longer timeout | Every failover to another coordinator would wait as long, and a slower store would exceed it again |
+| Only extend the timeout after failures | The first success resets it, so about every other exchange is still lost |
+| Answer 202 after 3 s, and let the same request collect the answer | Chosen. A dead coordinator is still noticed in 5 s |
+
+Three more feedback loops could turn slowness into a stop. I found them by reading, and closed them:
+
+- A heartbeat that waits in a coordinator's queue let its worker expire. Coordinators now share the longest delay, and add twice that to the 15 s.
+- Abandoned requests stayed in the queue. A worker's newer request now replaces its older one.
+- Uploads and submissions could take all eight connections, or queue for the lock before a cycle. They now get six, and one place at the lock.
+
+1,000 synthetic workers with tasks of 10 s, two coordinators and PostgreSQL, in 20 s of steady state. Without a delay they get about 2,000 acknowledgements.
+
+| Delay of a commit | Acknowledgements before | After | Failed exchanges before | After |
+|---|---|---|---|---|
+| 1 s | Not measured | 1,613 | Not measured | 0 |
+| 2 s | 47 | 907 | 3,439 | 0 |
+| 5 s | Not measured | 952 | Not measured | 0 |
+
+Results come in waves at 5 s, so that window flatters it: workers were idle for 70% of it, against 56% at 2 s.
+A worker still waits for four commits between two tasks. Only leasing ahead would remove that.
+
+`/health` says `degraded` with status 200. With 503, the readiness probes of the shipped manifests would remove every coordinator at once,
+which is the collapse again. It also no longer queries the database, where it had waited 12 s behind a reader of `ledger.db` and then answered `ok`.
