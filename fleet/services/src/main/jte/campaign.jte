@@ -1,6 +1,6 @@
 @import io.crashpoint.fleet.page.CampaignView
 @import static io.crashpoint.fleet.page.CampaignView.*
-@import io.crashpoint.ledger.CampaignStatus
+@import io.crashpoint.ledger.message.CampaignStatus
 @import io.crashpoint.task.*
 @param CampaignView view
 !{CampaignStatus status = view.status();}

@@ -106,6 +106,30 @@ class CampaignTasksIT {
   }
 
   @Test
+  void noMergeTransfersTheFilesOfAFinding() throws Exception {
+    ShuffledHost host = createHost();
+    runCampaign(
+        host,
+        ConfigReader.parse("test", SHORT_RUNS + "runs: 150\n"),
+        Launcher.buildMutant("ack-before-log-sync"));
+
+    String id = new Launcher(directory).readSummary("fleet").requiredAt("/findings/0/id").asText();
+    assertThat(directory.resolve("fleet/report.html"))
+        .content()
+        .contains("href=\"findings/" + id + ".html\"")
+        .doesNotContain("class=\"diagram\"");
+    assertThat(directory.resolve("fleet/findings/" + id + ".html"))
+        .content()
+        .contains("class=\"diagram\"");
+    List<String> hashes = new ArrayList<>();
+    for (String name :
+        List.of("report.html", "findings/" + id + ".html", "findings/" + id + ".yaml")) {
+      hashes.add(host.writeArtifact(Files.readAllBytes(directory.resolve("fleet/" + name))));
+    }
+    assertThat(hashes).filteredOn(host.mergedHashes::contains).containsExactly(hashes.get(0));
+  }
+
+  @Test
   void aTaskOfATimeLimitedCampaignCanBeRepeated() throws Exception {
     ShuffledHost host = createHost();
     host.maxSearchTaskCount = 4;

@@ -3,9 +3,9 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crashpoint.ledger.CampaignStatus;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.message.CampaignStatus;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;

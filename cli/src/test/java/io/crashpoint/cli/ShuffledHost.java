@@ -21,8 +21,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -34,6 +36,10 @@ final class ShuffledHost implements CampaignHost, TaskContext {
   private final Random random;
   private final TreeMap<Long, StoredTask> storedTasks = new TreeMap<>();
   private Submission submission;
+  private volatile boolean merging;
+
+  /** The hashes of the artifacts that merges have read or written. */
+  final Set<String> mergedHashes = ConcurrentHashMap.newKeySet();
 
   /** The time limit passes once this many search tasks have run. */
   int maxSearchTaskCount = Integer.MAX_VALUE;
@@ -72,10 +78,12 @@ final class ShuffledHost implements CampaignHost, TaskContext {
         }
         List<TaskOutcome> outcomes =
             open.isEmpty() ? List.of() : runTask(runner, open.remove(random.nextInt(open.size())));
+        merging = true;
         merged =
             runner.mergeOutcomes(
                 new MergeInput(
                     merged.state(), outcomes, ended, open.isEmpty() && !hasSeries, 0, 0));
+        merging = false;
         listener.accept(merged.progress());
       }
       return merged.outcome();
@@ -103,14 +111,22 @@ final class ShuffledHost implements CampaignHost, TaskContext {
 
   @Override
   public byte[] readArtifact(String hash) throws IOException {
+    recordTransfer(hash);
     return Files.readAllBytes(locateArtifact(hash));
   }
 
   @Override
   public String writeArtifact(byte[] content) throws IOException {
     String hash = UUID.nameUUIDFromBytes(content).toString();
+    recordTransfer(hash);
     Files.write(locateArtifact(hash), content);
     return hash;
+  }
+
+  private void recordTransfer(String hash) {
+    if (merging) {
+      mergedHashes.add(hash);
+    }
   }
 
   @Override

@@ -3,13 +3,13 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.ledger.Exchange;
-import io.crashpoint.ledger.Lease;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.Scheduler;
 import io.crashpoint.ledger.database.LedgerException;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeResult;

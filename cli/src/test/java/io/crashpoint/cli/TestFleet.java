@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.task.CheckerId;
 import java.io.IOException;
 import java.net.URI;

@@ -2,6 +2,7 @@ package io.crashpoint.ledger;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;

@@ -1,6 +1,8 @@
 package io.crashpoint.ledger;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.Revision;
 import io.crashpoint.task.Task;
 import java.util.Map;
 import java.util.TreeMap;

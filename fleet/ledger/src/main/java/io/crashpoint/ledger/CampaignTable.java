@@ -2,6 +2,11 @@ package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.Submission;
@@ -12,11 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /** Creates, lists, stops and deletes campaigns. */
 public final class CampaignTable {
-  private static final Pattern ID = Pattern.compile("[0-9a-f]{12}");
+
   private static final int DELETED_TASKS_PER_TRANSACTION = 2_000;
   private static final int DELETED_ARTIFACTS_PER_TRANSACTION = 20;
 
@@ -43,21 +47,12 @@ public final class CampaignTable {
             .formatted(currentMillis, WorkerTable.CONTACT_TIMEOUT_MILLIS);
   }
 
-  /** Returns {@code id}; throws {@link IllegalArgumentException} unless it is safe in a path. */
-  public static String checkId(String id) {
-    if (!ID.matcher(id).matches()) {
-      throw new IllegalArgumentException(
-          "campaign id '" + id + "' is not 12 lowercase hexadecimal digits");
-    }
-    return id;
-  }
-
   /**
    * Returns the id of a campaign with the same key and {@code checkerId} that no client has
    * reported yet; without one, stores {@code submission} as the campaign {@code id}.
    */
   public String submitCampaign(String id, String checkerId, Submission submission) {
-    checkId(id);
+    TaskKey.checkCampaignId(id);
     Completion.checkMerge(submission.plan());
     Duration timeLimit = submission.timeLimit();
     return database.runLockedTransaction(

@@ -1,6 +1,9 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.Task;
 import java.sql.SQLException;
 import java.util.ArrayDeque;

@@ -1,6 +1,11 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.FailedStep;
 import java.sql.ResultSet;
 import java.sql.SQLException;

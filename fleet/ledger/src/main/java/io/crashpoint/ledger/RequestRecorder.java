@@ -1,6 +1,11 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.TaskResult;
 import java.sql.SQLException;

@@ -1,6 +1,10 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Revision;
+import io.crashpoint.ledger.message.TaskKey;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;

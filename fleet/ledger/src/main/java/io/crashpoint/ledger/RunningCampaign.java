@@ -1,6 +1,10 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Revision;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeResult;

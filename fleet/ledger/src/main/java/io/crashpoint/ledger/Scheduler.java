@@ -2,6 +2,7 @@ package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Exchange;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,8 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.StoredTask;
 import io.crashpoint.task.Task;

@@ -1,5 +1,10 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.Revision;
+import io.crashpoint.ledger.message.TaskKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,6 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.ledger.database.NotDurableException;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.TaskOutcome;

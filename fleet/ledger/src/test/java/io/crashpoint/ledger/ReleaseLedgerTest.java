@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;

@@ -2,6 +2,9 @@ package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.TaskOutcome;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -2,6 +2,12 @@ package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.Revision;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;

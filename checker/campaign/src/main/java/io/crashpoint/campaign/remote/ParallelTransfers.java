@@ -36,8 +36,7 @@ final class ParallelTransfers {
       }
       return results;
     } catch (ExecutionException exception) {
-      throw new IOException(
-          "cannot transfer an output file: " + exception.getCause().getMessage(), exception);
+      throw new IOException("cannot transfer an output file: " + exception.getCause(), exception);
     } finally {
       pool.shutdownNow();
     }

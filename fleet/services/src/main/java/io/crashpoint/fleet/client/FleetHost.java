@@ -2,10 +2,10 @@ package io.crashpoint.fleet.client;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.NotFoundException;
-import io.crashpoint.ledger.CampaignState;
-import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.ledger.TaskKey;
 import io.crashpoint.ledger.TaskTable;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.CampaignHost;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;

@@ -2,10 +2,10 @@ package io.crashpoint.fleet.client;
 
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.ledger.CampaignState;
-import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.ledger.TaskKey;
 import io.crashpoint.ledger.TaskTable;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.TaskKey;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

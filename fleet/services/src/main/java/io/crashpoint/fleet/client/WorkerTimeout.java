@@ -1,6 +1,6 @@
 package io.crashpoint.fleet.client;
 
-import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.message.CampaignStatus;
 import java.time.Duration;
 
 /** Decides when a client stops waiting for a worker that can execute its campaign. */

@@ -1,9 +1,9 @@
 package io.crashpoint.fleet.coordinator;
 
-import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.ledger.Codec;
 import io.crashpoint.ledger.Ledger;
-import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.Submission;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;

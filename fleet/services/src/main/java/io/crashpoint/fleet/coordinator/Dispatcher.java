@@ -1,8 +1,8 @@
 package io.crashpoint.fleet.coordinator;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.crashpoint.ledger.Exchange;
 import io.crashpoint.ledger.Scheduler;
+import io.crashpoint.ledger.message.Exchange;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.crashpoint.fleet.coordinator;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.ArtifactTable;
-import io.crashpoint.ledger.Codec;
+import io.crashpoint.ledger.message.Codec;
 import io.javalin.http.ContentTooLargeResponse;
 import io.javalin.http.Context;
 import io.javalin.http.LengthRequiredResponse;

@@ -1,7 +1,7 @@
 package io.crashpoint.fleet.page;
 
-import io.crashpoint.ledger.CampaignState;
-import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.message.CompletionOutcome;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -2,12 +2,11 @@ package io.crashpoint.fleet.protocol;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
-import io.crashpoint.ledger.CampaignStatus;
-import io.crashpoint.ledger.CampaignTable;
-import io.crashpoint.ledger.Codec;
-import io.crashpoint.ledger.Exchange;
-import io.crashpoint.ledger.TaskKey;
 import io.crashpoint.ledger.TaskTable;
+import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.StoredTask;
 import io.crashpoint.task.Submission;
 import java.io.IOException;
@@ -215,7 +214,7 @@ public final class CoordinatorClient {
     return Codec.decodeValue(
         sendRequest(
             "POST",
-            "campaigns?id=" + CampaignTable.checkId(newId),
+            "campaigns?id=" + TaskKey.checkCampaignId(newId),
             Codec.encodeValue(submission),
             READ_TIMEOUT),
         String.class);
@@ -259,7 +258,7 @@ public final class CoordinatorClient {
   }
 
   private static String formatCampaignPath(String campaignId) {
-    return "campaigns/" + CampaignTable.checkId(campaignId);
+    return "campaigns/" + TaskKey.checkCampaignId(campaignId);
   }
 
   private static String formatTaskPath(String resource, TaskKey key) {

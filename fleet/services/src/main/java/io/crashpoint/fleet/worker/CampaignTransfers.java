@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.PrivateDirectories;
-import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.message.TaskKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;

@@ -1,9 +1,9 @@
 package io.crashpoint.fleet.worker;
 
 import io.crashpoint.fleet.protocol.Acknowledgement;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.CompletionOutcome;
-import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.TaskResult;
 
 /** A completion, with the wall-clock interval in which this worker executed its task. */

@@ -2,10 +2,10 @@ package io.crashpoint.fleet.worker;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.crashpoint.ledger.Codec;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.Lease;
-import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.TaskKey;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

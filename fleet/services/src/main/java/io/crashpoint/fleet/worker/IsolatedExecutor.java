@@ -1,7 +1,7 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Lease;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

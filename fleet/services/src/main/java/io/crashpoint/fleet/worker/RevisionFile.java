@@ -1,7 +1,7 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.ledger.Codec;
-import io.crashpoint.ledger.Revision;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Revision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

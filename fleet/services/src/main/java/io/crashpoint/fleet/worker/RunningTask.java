@@ -1,8 +1,8 @@
 package io.crashpoint.fleet.worker;
 
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.Exchange;
-import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.TaskResult;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

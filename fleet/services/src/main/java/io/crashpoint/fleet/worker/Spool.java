@@ -1,9 +1,9 @@
 package io.crashpoint.fleet.worker;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.ledger.Codec;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.TaskKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.crashpoint.fleet.worker;
 
 import io.crashpoint.fleet.protocol.Acknowledgement;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.Exchange;
-import io.crashpoint.ledger.Lease;
-import io.crashpoint.ledger.TaskKey;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.TaskKey;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

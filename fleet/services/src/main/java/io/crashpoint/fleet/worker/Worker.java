@@ -3,7 +3,7 @@ package io.crashpoint.fleet.worker;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.PrivateDirectories;
-import io.crashpoint.ledger.Exchange;
+import io.crashpoint.ledger.message.Exchange;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package io.crashpoint.fleet.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.message.CampaignStatus;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.fleet.SyntheticCampaign;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.ledger.Exchange;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.message.Exchange;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

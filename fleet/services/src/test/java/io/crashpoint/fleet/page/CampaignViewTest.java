@@ -2,8 +2,8 @@ package io.crashpoint.fleet.page;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.ledger.CampaignState;
-import io.crashpoint.ledger.CampaignStatus;
+import io.crashpoint.ledger.message.CampaignState;
+import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.task.CampaignProgress;
 import java.util.List;
 import java.util.Map;

@@ -3,7 +3,7 @@ package io.crashpoint.fleet.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.ledger.CompletionOutcome;
+import io.crashpoint.ledger.message.CompletionOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.Exchange;
-import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskResult;
 import java.net.InetSocketAddress;

@@ -2,7 +2,7 @@ package io.crashpoint.fleet.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.Task;
 import java.time.Duration;
 import java.util.List;

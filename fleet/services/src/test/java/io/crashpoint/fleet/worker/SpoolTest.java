@@ -3,8 +3,8 @@ package io.crashpoint.fleet.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.ledger.Completion;
-import io.crashpoint.ledger.Lease;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskResult;
 import java.io.IOException;

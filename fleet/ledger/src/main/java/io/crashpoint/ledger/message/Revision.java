@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonSubTypes;

@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;

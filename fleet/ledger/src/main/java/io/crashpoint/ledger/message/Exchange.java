@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 import io.crashpoint.ledger.database.Transaction;
 import java.util.Collections;

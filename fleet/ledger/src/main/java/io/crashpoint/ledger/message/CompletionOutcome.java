@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 /** What the ledger did with a completion. */
 public enum CompletionOutcome {

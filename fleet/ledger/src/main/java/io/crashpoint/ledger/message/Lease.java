@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -30,7 +30,7 @@ public record Lease(
   public static final long WHOLE_HEAP = Long.MAX_VALUE;
 
   public Lease {
-    CampaignTable.checkId(campaignId);
+    TaskKey.checkCampaignId(campaignId);
     Objects.requireNonNull(task.input(), "task.input");
     Objects.requireNonNull(systemProperties, "systemProperties");
     failedSteps = List.copyOf(failedSteps);

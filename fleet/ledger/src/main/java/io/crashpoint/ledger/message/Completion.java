@@ -1,4 +1,4 @@
-package io.crashpoint.ledger;
+package io.crashpoint.ledger.message;
 
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.task.ListedTask;
@@ -60,7 +60,8 @@ public record Completion(
     return new Completion(lease, null, null, new Failure(Cause.TASK, message, lastStep));
   }
 
-  static void checkMerge(MergeResult merge) {
+  /** Throws an unchecked exception if the ledger could not store {@code merge}. */
+  public static void checkMerge(MergeResult merge) {
     Objects.requireNonNull(merge.state(), "merge.state");
     Objects.requireNonNull(merge.progress().findings(), "merge.progress.findings");
     for (ListedTask listed : merge.tasks()) {
