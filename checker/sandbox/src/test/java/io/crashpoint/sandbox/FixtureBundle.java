@@ -30,7 +30,8 @@ final class FixtureBundle {
     return createBundle(home, ThreadMode.NONE);
   }
 
-  static TargetBundle createBundle(Path home, ThreadMode mode) throws Exception {
+  static TargetBundle createBundle(Path home, ThreadMode mode, String... policyLines)
+      throws Exception {
     Map<String, byte[]> adapter = new TreeMap<>();
     Map<String, byte[]> library = new TreeMap<>();
     Path classDirectory =
@@ -53,7 +54,8 @@ final class FixtureBundle {
                 + ".EscapingLibrary$Ticker\r\n"
                 + "unmodifiedClasses = "
                 + PACKAGE
-                + ".ExemptedLibrary\r\n")
+                + ".ExemptedLibrary\r\n"
+                + String.join("\n", policyLines))
             .getBytes(StandardCharsets.UTF_8));
     writeJar(home.resolve("targets/fixture/adapter/adapter.jar"), adapter, 0);
     writeJar(home.resolve("targets/fixture/library/library.jar"), library, 0);

@@ -11,6 +11,10 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.sandbox.runtime.UnsupportedCalls;
+import io.crashpoint.sandbox.tcp.NetworkedProcess;
+import io.crashpoint.sandbox.tcp.TcpHost;
+import io.crashpoint.sandbox.tcp.TcpLinks;
+import io.crashpoint.sandbox.tcp.TcpNetwork;
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadHost;
@@ -24,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** One incarnation with a thread scheduler and virtual time, which runs a method of a fixture. */
-final class FixtureNode implements ThreadHost {
+final class FixtureNode implements ThreadHost, TcpLinks {
   private static final long TIMEOUT_MICROS = 600_000_000;
 
   private final Sandbox sandbox = Sandbox.getCurrent();
@@ -33,6 +37,7 @@ final class FixtureNode implements ThreadHost {
   private final ThreadScheduler scheduler = new ThreadScheduler(this, ThreadMode.SIMULATED);
   private final CompletableFuture<Object> result = new CompletableFuture<>();
   private final StringBuilder log = new StringBuilder();
+  private final TcpHost tcpHost = new TcpNetwork(this).addHost("node-a");
   private final long seed;
   CallInterceptor interceptor = CallInterceptor.NONE;
   private long nowMicros;
@@ -48,9 +53,10 @@ final class FixtureNode implements ThreadHost {
         (SandboxedProcess)
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
-                new Class<?>[] {SandboxedProcess.class},
+                new Class<?>[] {SandboxedProcess.class, NetworkedProcess.class},
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
+                      case "getTcpHost" -> tcpHost;
                       case "getTimeMillis" -> nowMicros / 1000;
                       case "writeLog" -> log.append(isAlive() ? arguments[0] : "");
                       default -> method.invoke(constants, arguments);
@@ -163,5 +169,15 @@ final class FixtureNode implements ThreadHost {
   @Override
   public void reportDeadlock(List<BlockedThread> cycle) {
     result.completeExceptionally(new AssertionError("deadlock: " + cycle));
+  }
+
+  @Override
+  public boolean isBlocked(int sender, int receiver) {
+    throw new AssertionError("the network has one host");
+  }
+
+  @Override
+  public long drawDelayMicros(int sender, int receiver, int byteCount) {
+    throw new AssertionError("the network has one host");
   }
 }

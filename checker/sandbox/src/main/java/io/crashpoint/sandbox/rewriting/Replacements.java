@@ -127,6 +127,7 @@ final class Replacements {
           "javax/naming/(directory/InitialDir|ldap/InitialLdap)Context\\.<init>",
           "javax/management/remote/JMXConnector(Server)?Factory\\.",
           "com/sun/(net/httpserver/\\w+Server\\.create|nio/sctp/\\w+\\.open)",
+          "javax/net/ssl/SSLEngine\\.(wrap|unwrap|beginHandshake)",
           "java/util/logging/SocketHandler\\.<init>",
           "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector)\\.open",
           "java/nio/channels/(Pipe|spi/(Selector|AsynchronousChannel)Provider)\\.(open|inheritedChannel)",
@@ -184,6 +185,10 @@ final class Replacements {
   static String getAdvice(String owner, String name, String descriptor) {
     if (name.startsWith("parallel") || name.equals("mapConcurrent")) {
       return "; use a sequential stream";
+    } else if (owner.startsWith("javax/net/ssl/")) {
+      return "; TLS is not simulated, so configure plaintext";
+    } else if ((owner + name).matches("java/n.*(Datagram|Multicast).*")) {
+      return "; UDP is not simulated, so configure a TCP transport";
     }
     return THREAD_CALLS.matcher(owner + '.' + name + descriptor).lookingAt()
         ? Escapes.THREAD_ADVICE

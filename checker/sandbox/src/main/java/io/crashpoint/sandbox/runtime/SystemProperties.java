@@ -36,6 +36,10 @@ public final class SystemProperties {
     if (name.endsWith("io.netty.maxDirectMemory")) {
       return "0";
     }
+    // Netty's epoll, kqueue and io_uring transports would open real sockets in native code.
+    if (name.endsWith("io.netty.transport.noNative")) {
+      return "true";
+    }
     String sharedValue = HOST_PROPERTIES.getOrDefault(name, System.getProperty(name));
     JdkGlobals globals = JdkGlobals.getCurrent();
     for (JdkGlobals caller = globals.callerGlobals; caller != null; caller = caller.callerGlobals) {

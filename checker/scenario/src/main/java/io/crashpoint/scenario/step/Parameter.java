@@ -47,6 +47,8 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("at_call", ValueType.createInteger(0, 1_000_000_000), 0L);
   public static final Parameter<Long> AFTER_EVENTS =
       new Parameter<>("after_events", ValueType.createInteger(0, 1_000_000_000), 0L);
+  public static final Parameter<Long> AFTER_BYTES =
+      new Parameter<>("after_bytes", ValueType.createSize(0, 1L << 40), 0L);
   public static final Parameter<Boolean> READS = new Parameter<>("reads", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> SNAPSHOTS =
       new Parameter<>("snapshots", ValueType.BOOLEAN, false);

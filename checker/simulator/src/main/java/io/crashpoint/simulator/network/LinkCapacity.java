@@ -50,6 +50,15 @@ final class LinkCapacity {
           case APPEND_REQUEST -> appendBytes;
           default -> 0;
         };
+    return transmitBytes(
+        link, bodyBytes, packet.message().kind() == Message.Kind.SNAPSHOT_CHUNK, departureMicros);
+  }
+
+  /** Like {@link #transmitPacket}. A message that is not {@code bulk} may be a heartbeat. */
+  long transmitBytes(int link, long bodyBytes, boolean bulk, long departureMicros) {
+    if (bytesPerSecond == 0) {
+      return departureMicros;
+    }
     long transmissionMicros = (HEADER_BYTES + bodyBytes) * ValueType.SECOND / bytesPerSecond;
     if (busyUntilMicros[link] <= departureMicros) {
       backloggedLinks.clear(link);
@@ -57,7 +66,7 @@ final class LinkCapacity {
     busyUntilMicros[link] = Math.max(busyUntilMicros[link], departureMicros) + transmissionMicros;
     // Heartbeats that each take a heartbeat interval leave no capacity for other messages.
     if (transmissionMicros > maxTransmissionMicros
-        || (packet.message().kind() != Message.Kind.SNAPSHOT_CHUNK
+        || (!bulk
             && transmissionMicros >= context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL))) {
       backloggedLinks.set(link);
     }

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.sandbox.tcp.TcpHost;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the steps that change a node's process or machine. */
 final class LifecycleSteps {
   private static final int STOP_ELECTION_TIMEOUTS = 20;
+  private static final int RESET_ELECTION_TIMEOUTS = 4;
 
   private final RunContext context;
   private final ConsensusGroup group;
@@ -51,6 +53,9 @@ final class LifecycleSteps {
     }
     if (step instanceof Step.DamageDisk) {
       return damageDisks(step.nodes());
+    }
+    if (step instanceof Step.ResetConnections reset) {
+      return resetConnections(reset);
     }
     if (step instanceof Step.Upgrade) {
       return upgradeNodes(step.nodes());
@@ -97,6 +102,25 @@ final class LifecycleSteps {
       }
     }
     return damaged ? null : "no running node had a synced file";
+  }
+
+  private @Nullable String resetConnections(Step.ResetConnections step) {
+    List<TcpHost> hosts =
+        group.selectNodes(step.nodes()).stream().map(ClusterNode::getTcpHost).toList();
+    if (step.afterBytes() == 0) {
+      return hosts.stream().mapToInt(TcpHost::resetConnections).sum() == 0
+          ? "there was no TCP connection"
+          : null;
+    }
+    hosts.forEach(host -> host.armReset(step.afterBytes()));
+    boolean reset =
+        context
+            .queue()
+            .runUntil(
+                () -> hosts.stream().noneMatch(TcpHost::isResetArmed),
+                context.getElectionTimeouts(RESET_ELECTION_TIMEOUTS));
+    hosts.forEach(TcpHost::disarmReset);
+    return reset ? null : "a node did not send more than after_bytes";
   }
 
   /** Includes the spares that have not started. */

@@ -1,0 +1,148 @@
+package io.crashpoint.sandbox.sockets;
+
+import io.crashpoint.sandbox.files.StreamCalls;
+import io.crashpoint.sandbox.names.NameCalls;
+import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.tcp.TcpHost;
+import io.crashpoint.sandbox.tcp.WaitQueue;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ProtocolFamily;
+import java.net.SocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.DatagramChannel;
+import java.nio.channels.Pipe;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.Selector;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.nio.channels.spi.AbstractSelector;
+import java.nio.channels.spi.SelectorProvider;
+
+/** Replaces the factories of selectors and channels, and the queries of the node's own address. */
+public final class SocketCalls {
+  /** It has no state, so a static field of a shared class may keep it. */
+  private static final SelectorProvider PROVIDER =
+      new SelectorProvider() {
+        @Override
+        public DatagramChannel openDatagramChannel() {
+          throw Escapes.blockEscape(
+              "a UDP socket; only TCP is simulated, so configure a TCP transport");
+        }
+
+        @Override
+        public DatagramChannel openDatagramChannel(ProtocolFamily family) {
+          return openDatagramChannel();
+        }
+
+        @Override
+        public Pipe openPipe() {
+          throw Escapes.blockEscape("a pipe; only TCP is simulated");
+        }
+
+        @Override
+        public AbstractSelector openSelector() {
+          return new SimulatedSelector(this);
+        }
+
+        @Override
+        public ServerSocketChannel openServerSocketChannel() {
+          return new SimulatedServerSocketChannel(this);
+        }
+
+        @Override
+        public SocketChannel openSocketChannel() throws IOException {
+          return new SimulatedSocketChannel(this, Connection.createUnconnected());
+        }
+      };
+
+  private SocketCalls() {}
+
+  @Replaces(SelectorProvider.class)
+  public static SelectorProvider provider() {
+    return PROVIDER;
+  }
+
+  @Replaces(SelectorProvider.class)
+  public static AbstractSelector openSelector(SelectorProvider provider) throws IOException {
+    return PROVIDER.openSelector();
+  }
+
+  @Replaces(SelectorProvider.class)
+  public static SocketChannel openSocketChannel(SelectorProvider provider) throws IOException {
+    return PROVIDER.openSocketChannel();
+  }
+
+  @Replaces(SelectorProvider.class)
+  public static ServerSocketChannel openServerSocketChannel(SelectorProvider provider)
+      throws IOException {
+    return PROVIDER.openServerSocketChannel();
+  }
+
+  @Replaces(Selector.class)
+  public static Selector open() throws IOException {
+    return PROVIDER.openSelector();
+  }
+
+  /** The JDK's stream would block with a real monitor held. */
+  @Replaces(Channels.class)
+  public static InputStream newInputStream(ReadableByteChannel channel) {
+    return channel instanceof SimulatedSocketChannel simulated
+        ? simulated.createStreams().createInput()
+        : StreamCalls.newInputStream(channel);
+  }
+
+  @Replaces(Channels.class)
+  public static OutputStream newOutputStream(WritableByteChannel channel) {
+    return channel instanceof SimulatedSocketChannel simulated
+        ? simulated.createStreams().createOutput()
+        : Channels.newOutputStream(channel);
+  }
+
+  /** A static initializer that all nodes share gets the loopback address. */
+  @Replaces(InetAddress.class)
+  public static InetAddress getLocalHost() {
+    return Sandbox.getCurrent().getEnvironment() == null
+        ? NameCalls.getLoopbackAddress()
+        : TcpHost.requireCurrent().getAddress();
+  }
+
+  @Replaces(InetAddress.class)
+  public static boolean isReachable(InetAddress address, int timeoutMillis) {
+    TcpHost host = TcpHost.requireCurrent();
+    return new WaitQueue()
+        .waitUntil(() -> host.isReachable(address), Math.max(1, timeoutMillis), false);
+  }
+
+  /** Holds the replacements whose names and parameters equal those of others. */
+  public static final class ClientChannels {
+    private ClientChannels() {}
+
+    @Replaces(SocketChannel.class)
+    public static SocketChannel open() throws IOException {
+      return PROVIDER.openSocketChannel();
+    }
+
+    @Replaces(SocketChannel.class)
+    public static SocketChannel open(SocketAddress address) throws IOException {
+      SocketChannel channel = open();
+      channel.connect(address);
+      return channel;
+    }
+  }
+
+  /** See {@link ClientChannels}. */
+  public static final class ServerChannels {
+    private ServerChannels() {}
+
+    @Replaces(ServerSocketChannel.class)
+    public static ServerSocketChannel open() throws IOException {
+      return PROVIDER.openServerSocketChannel();
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.crashpoint.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.io.File;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Checks what {@code sockets=simulated} redirects, and what stays an escape. */
+class SocketInterceptionTest {
+  private static LoadedTarget target;
+
+  @BeforeAll
+  static void loadTarget(@TempDir Path home) throws Exception {
+    TargetBundle bundle =
+        FixtureBundle.createBundle(home, ThreadMode.SIMULATED, "sockets = Simulated");
+    List<Path> jars =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(Path::of)
+            .filter(path -> path.getFileName().toString().startsWith("netty"))
+            .toList();
+    target =
+        LoadedTarget.load(
+            new TargetBundle("fixture", bundle.adapterJars(), bundle.libraryJars(), jars));
+  }
+
+  @AfterAll
+  static void closeTarget() {
+    target.close();
+  }
+
+  @Test
+  void nettyEchoesBytesInTheSameVirtualTimeInEachRun() {
+    List<?> result = (List<?>) new FixtureNode(1).callMethod(target, "NettyLibrary.echoBytes");
+
+    assertThat(result.get(0)).isEqualTo(true);
+    assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.echoBytes")).isEqualTo(result);
+  }
+
+  @Test
+  void nativeTransportsOfNettyAreDisabled() {
+    assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.readNativeTransportSwitch"))
+        .isEqualTo("true");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "openDatagramSocket, configure a TCP transport",
+    "openDatagramChannel, configure a TCP transport",
+    "openAsynchronousChannel, AsynchronousSocketChannel.open",
+    "beginHandshake, configure plaintext"
+  })
+  void otherTransportIsAnEscape(String methodName, String expectedText) {
+    assertThatThrownBy(() -> new FixtureNode(1).callMethod(target, "NettyLibrary." + methodName))
+        .hasMessageContainingAll("escapes the simulation", expectedText);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sockets=real, expected none or simulated",
+    "sockets=simulated, needs threads=simulated"
+  })
+  void invalidPolicyIsRefused(String line, String expectedText, @TempDir Path home) {
+    assertThatThrownBy(
+            () -> LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.NONE, line)))
+        .hasMessageContaining(expectedText);
+  }
+}

@@ -1,0 +1,130 @@
+package io.crashpoint.simulator.network;
+
+import io.crashpoint.sandbox.tcp.TcpHost;
+import io.crashpoint.sandbox.tcp.TcpLinks;
+import io.crashpoint.sandbox.tcp.TcpNetwork;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * The run's TCP network. It applies the partitions, delays and bandwidth of the {@link Network} to
+ * the hosts of the nodes. TCP repairs what a link does, so a loss becomes a retransmission delay,
+ * and a reordering splits a write into two segments.
+ */
+public final class TcpTransport implements TcpLinks {
+  /** Receives each write of one host to another, on the writing thread. */
+  public interface WriteListener {
+    void onWrite(int receiver, byte[] bytes);
+  }
+
+  /** From Linux's initial receive buffer to what it grows to on a busy connection. */
+  private static final List<Integer> BUFFER_BYTES = List.of(128 << 10, 128 << 10, 4 << 20);
+
+  private final RunContext context;
+  private final Network network;
+  private final TcpNetwork hosts = new TcpNetwork(this);
+  private final List<WriteListener> listeners = new ArrayList<>();
+  private final RandomStream random;
+  private final int nodeCount;
+  private final int bufferBytes;
+
+  TcpTransport(RunContext context, Network network) {
+    this.context = context;
+    this.network = network;
+    nodeCount = context.scenario().settings().getNodeCount();
+    random = context.createRandom("tcp", 0);
+    bufferBytes = random.drawElement(BUFFER_BYTES);
+  }
+
+  /** Returns a host of {@code node} on a network of its own, on which every peer is unreachable. */
+  public static TcpHost createIsolatedHost(RunContext context, int node) {
+    Network network = new Network(context, packet -> {});
+    network.isolateNodes(NodeSet.createSingleton(node));
+    TcpTransport transport = network.getTcp();
+    return IntStream.range(0, transport.nodeCount)
+        .mapToObj(id -> transport.addHost((receiver, bytes) -> {}))
+        .toList()
+        .get(node);
+  }
+
+  /** Adds the host with the next id: node-a, node-b and so on, and then client-1, client-2. */
+  public TcpHost addHost(WriteListener listener) {
+    int id = listeners.size();
+    listeners.add(listener);
+    return hosts.addHost(
+        id < nodeCount
+            ? "node-" + NodeSet.formatNode(id).toLowerCase(Locale.ROOT)
+            : "client-" + (id - nodeCount + 1));
+  }
+
+  @Override
+  public long getNowMicros() {
+    return context.queue().getNowMicros();
+  }
+
+  @Override
+  public void scheduleAt(long timeMicros, Runnable action) {
+    context.queue().scheduleAt(timeMicros, action);
+  }
+
+  /** A client reaches every node, so that it also sees what an isolated one answers. */
+  @Override
+  public boolean isBlocked(int sender, int receiver) {
+    return Math.max(sender, receiver) < nodeCount && network.isBlocked(sender, receiver);
+  }
+
+  @Override
+  public long drawDelayMicros(int sender, int receiver, int byteCount) {
+    long typicalMicros = context.getMicros(EnvironmentSettings.NETWORK_DELAY);
+    long linkMicros =
+        Math.max(sender, receiver) < nodeCount
+            ? network.transmitSegment(sender, receiver, byteCount)
+            : 0;
+    long lossMicros =
+        network.drawFault(random, EnvironmentSettings.LOSS_PPM)
+            ? Math.min(MIN_RETRANSMISSION_MICROS, getMaxRetransmissionMicros())
+            : 0;
+    return linkMicros + lossMicros + typicalMicros / 2 + random.nextLong(typicalMicros) + 1;
+  }
+
+  @Override
+  public int drawFirstSegmentBytes(int sender, int byteCount) {
+    return byteCount > 1 && network.drawFault(random, EnvironmentSettings.REORDER_PPM)
+        ? 1 + random.nextInt(byteCount - 1)
+        : byteCount;
+  }
+
+  @Override
+  public int getBufferBytes() {
+    return bufferBytes;
+  }
+
+  /** Linux backs off to 120 s, but the steps of a scenario wait only some election timeouts. */
+  @Override
+  public long getMaxRetransmissionMicros() {
+    return context.getElectionTimeouts(1) / 2;
+  }
+
+  @Override
+  public void recordWrite(int sender, int receiver, byte[] bytes) {
+    listeners.get(sender).onWrite(receiver, bytes);
+  }
+
+  /** Returns the event of a write: a message whose index is its length, with its hash. */
+  public Event createWriteEvent(int receiver, byte[] bytes) {
+    long checksum = Digests.hashCommand(bytes) & 0xffff_ffffL;
+    return new Event.MessageSent(
+        network.createMessageId(),
+        receiver < nodeCount ? receiver : NodeSet.NO_NODE,
+        new Message(Message.Kind.OTHER, 0, bytes.length, checksum, false));
+  }
+}
