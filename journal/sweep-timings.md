@@ -32,3 +32,18 @@ Every run keeps its verdict, so a sweep with an inconclusive run is still no pas
 
 With the seeds 1 to 100, the real planner and runs without a crash, and stubs for the crash runs, 28 seeds needed another timing.
 Of the 334 runs without a crash, 34 did not pass. No profile needed more than three timings, and none was left unlisted.
+
+## Delayed recoveries
+
+All crashes of a profile shared one timing of the restart, so a library that acts during its recovery passed with most seeds. The deciding case
+hid that with a `slow_down` step, which no other sweep had. A sweep now adds runs in which one call of the recovery takes three election timeouts.
+Peers send meanwhile, the node's timers fire, and a client calls it.
+
+| One run for each | Runs of the deciding case | CPU seconds |
+|---|---|---|
+| No delay | About 4,300 | Not measured |
+| Call of each distinct sequence of calls and shape of the recovered state | 12,461 | 65 |
+| First call of a kind and file role, of each distinct sequence of those and each history; chosen | 7,065 | 35 |
+
+The test was `serves-before-recovery-finishes` on the deciding case without `slow_down` and without second crashes, with the seeds 1 to 8.
+Release 0.4.0 found it with 2 seeds. The delays found it with all 8, in 31 to 172 runs each.

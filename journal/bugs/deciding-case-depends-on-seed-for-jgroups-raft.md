@@ -1,8 +1,8 @@
 # The deciding case on jgroups-raft depends on the seed
 
-- State: open
+- State: fixed
 - Found by: [a run with 100 seeds](../sweep-timings.md)
-- Test: `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaftWithEveryTiming`
+- Test: `ThreadedTargetsIT.decidesARunInWhichElectStallsJGroupsRaft`
 
 ## Symptom
 
@@ -15,8 +15,7 @@ library appoints the first member of its view. Such a run is inconclusive.
 
 ## Fix
 
-Partial; the test is expected to fail. A sweep also tries up to seven other timings, so no profile stays unswept. The inconclusive run keeps its
-verdict, because it did not do what its script says. Fixing the order of the members in the adapter would remove schedules.
+A sweep tries up to seven other timings, so no profile stays unswept. Fixing the order of the members in the adapter would remove schedules.
 
 A clean restart of the other nodes after the last attempt of `elect` was tried and undone. It decided all five inconclusive runs of 60.
 But `{scenario_seed: 6, steps: [{write: 3}, {elect: B}, {write: 3}]}` lost its `no-progress` violation. Three preconditions of the restart
@@ -33,4 +32,13 @@ election timeouts, and continues only if every voter applies a new write. `elect
 | `write`, `elect: B`, `write` | 200 | 15 | 0 | 4 | 4 |
 | The deciding case | 100 | 9 | 2 | 1 | 1 |
 
-The two remaining runs were not diagnosed.
+In the remaining runs, no voter applied that write: the library had stalled. The step then gave up, and a later partition of the script
+caused an election, which ended the stall. So a real violation was reported as an inconclusive run. The step now runs the progress check at that point.
+
+| The three profiles without crashes, 900 runs | Passed | Violations | Inconclusive at `elect` | At `catch_up` |
+|---|---|---|---|---|
+| Release 0.4.0 | 858 | 36 | 5 | 1 |
+| With the progress check | 858 | 41 | 0 | 1 |
+
+Skipping a timing whose `elect` fails was proposed, and not built: it would have hidden those five stalls.
+In the last run, B caught up only at the next write. That run did not follow its script, and is rightly no pass.

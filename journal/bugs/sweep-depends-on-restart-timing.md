@@ -1,8 +1,8 @@
 # A sweep misses a violation that needs another timing of the restart
 
-- State: open
+- State: limit
 - Found by: [a comparison with a reference sweep](../sweep-skipping.md)
-- Test: `known-bugs/sweep-depends-on-restart-timing/repro`
+- Test: `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce`
 
 ## Symptom
 
@@ -16,6 +16,9 @@ virtual time, and decides most second crashes by a recovery alone, which receive
 
 ## Fix
 
-[A slow recovery in the first profile](deciding-case-passes-service-during-recovery.md) ended the false pass of this mutant, but not this difference.
-[Two changes of the sweep](sweep-misses-other-restart-timings.md) failed on another mutant. A cluster run for every second crash would remove
-the difference, at about 270,000 runs instead of 4,100.
+A sweep now [delays each kind of recovery](../sweep-timings.md#delayed-recoveries) at its storage calls, while peers and a client send. Whether it
+rejects a library that acts during its recovery no longer depends on the seed.
+
+Which further rules that library breaks still does. A run ends at its first violation, and each microsecond of a restart is another timing.
+No finite sweep has them all, and neither would a cluster run for each of the 270,000 second crashes. With the seed 5, the mutant now breaks three rules,
+none of which is `incoherent-recovery`. Other timings are left to generated runs.

@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -62,6 +63,32 @@ class DecidingCaseIT {
 
     assertThat(launcher.readSummary("out").at("/findings/0/rule").asText())
         .isEqualTo("durable-entry-lost");
+  }
+
+  /** Without a slow node, few timings deliver a message during a recovery. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void serviceDuringARecoveryIsFoundWithoutASlowNode(int seed) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String config =
+        Files.readString(Launcher.DECIDING_CASE)
+            .replace("recovery: true", "recovery: false")
+            .replaceAll("(?m)^.*slow_down.*\n", "");
+
+    launcher
+        .runCommand(
+            "check",
+            launcher.writeFile("case.yaml", config),
+            "--library",
+            Launcher.buildMutant("serves-before-recovery-finishes"),
+            "--seed",
+            seed,
+            "--fail-fast",
+            "--threads",
+            2,
+            "--output",
+            "out")
+        .assertStatus(1);
   }
 
   /** With these seeds, only the script's own steps cause the race that each mutant needs. */

@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.model.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
@@ -100,7 +101,7 @@ class ThreadedTargetsIT {
   }
 
   @Test
-  void electsNamedNodeOfJGroupsRaftWithEveryTiming() {
+  void decidesARunInWhichElectStallsJGroupsRaft() {
     Scenario scenario =
         createJGroupsScenario(
             """
@@ -138,14 +139,10 @@ class ThreadedTargetsIT {
               - write: 2
               - settle
             """);
-    String message =
-        Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE)
-            .message();
+    RunOutcome outcome =
+        Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE);
 
-    ExpectedFailure.expectFailure(
-        "deciding-case-depends-on-seed-for-jgroups-raft",
-        "(elect: A) did not complete",
-        () -> assertThat(message).isEmpty());
+    assertThat(outcome.verdict()).as(outcome.message()).isNotEqualTo(Verdict.INCONCLUSIVE);
   }
 
   @Test

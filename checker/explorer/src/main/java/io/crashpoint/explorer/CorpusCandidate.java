@@ -1,5 +1,6 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.Fault;
 
 /**
@@ -14,6 +15,11 @@ public record CorpusCandidate(StateKey stateKey, Fault fault, int stepIndex) {
   /** Returns a candidate that is run whatever the campaign has seen. */
   public static CorpusCandidate createRequired(Fault fault, int stepIndex) {
     return new CorpusCandidate(StateKey.NONE, fault, stepIndex);
+  }
+
+  /** Returns whether this delays a recovery of a sweep; one run is made for each state key. */
+  public boolean isRecoveryDelay() {
+    return fault.effect().kind() == FaultKind.SLOW_CALL;
   }
 
   public boolean isRequired() {

@@ -1,5 +1,7 @@
 package io.crashpoint.explorer.plan;
 
+import java.util.TreeSet;
+import java.util.Set;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -66,6 +68,10 @@ public final class SearchPlan {
   private final CampaignTotals totals = new CampaignTotals();
   private final SharedFeatures features = new SharedFeatures();
   private final WaitingSummaries waitingSummaries = new WaitingSummaries();
+
+  /** The class keys of the planned runs that delay a recovery. Several tasks propose the same. */
+  private final Set<Long> recoveryDelayKeys = new TreeSet<>();
+
   private long taskCount;
   private long mergedTaskCount;
   private long plannedRunCount;
@@ -236,7 +242,13 @@ public final class SearchPlan {
   }
 
   /** A sweep needs every follow-up. Fixed scenarios get at most their profiles' share of runs. */
-  private List<PlannedRun> selectFollowUps(CampaignConfig config, List<PlannedRun> runs) {
+  private List<PlannedRun> selectFollowUps(CampaignConfig config, List<PlannedRun> proposed) {
+    List<PlannedRun> runs = new ArrayList<>();
+    for (PlannedRun run : proposed) {
+      if (!config.isSweep() || !run.delaysRecovery() || recoveryDelayKeys.add(run.classKey())) {
+        runs.add(run);
+      }
+    }
     if (runs.isEmpty()) {
       return runs;
     }

@@ -62,6 +62,10 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
   private final List<SecondCrash> secondCrashes = new ArrayList<>();
 
+
+  /** Null unless this is a run of a sweep whose last fault is a crash. */
+  private final @Nullable RecoveryDelays delays;
+
   private long lastDiskVersion = -1;
   private CrashKey.@Nullable Promises lastPromises;
   private @Nullable RecoveredState firstRecoveredState;
@@ -83,6 +87,11 @@ final class ExhaustiveStrategy implements SearchStrategy {
     faults = task.schedule().faults();
     this.scenario = scenario;
     repeatedDisk = task.originClassHash() == CorpusCandidate.REPEATED_DISK.classHash();
+    Fault lastFault = faults.isEmpty() ? null : faults.get(faults.size() - 1);
+    delays =
+        config.isSweep() && lastFault != null && lastFault.effect().kind().isCrash()
+            ? new RecoveryDelays(scenario, task.schedule().profileIndex(), lastFault.address())
+            : null;
     model = scenario.settings().getDiskModel();
     sample =
         new RandomStream(
@@ -93,6 +102,9 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   @Override
   public void onCrashPoint(CrashPoint point, RunPosition position) {
+    if (delays != null && !point.faultDue()) {
+      delays.addCall(point.address(), position.stepIndex());
+    }
     if (point.address().phase() == Phase.INSTALL) {
       installIncarnationsByNode.put(point.address().node(), point.address().incarnation());
     }
@@ -194,7 +206,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
   }
 
   private boolean isSecondCrash(@Nullable CallAddress address) {
-    return config.isSweep() && faults.size() > 1 && faults.get(1).address().equals(address);
+    return config.isSweep() && faults.size() > 1 && faults.get(1).effect().kind().isCrash() && faults.get(1).address().equals(address);
   }
 
   /** Returns whether {@code node} had yet to recover from the second crash. */
@@ -227,6 +239,9 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   @Override
   public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
+    if (delays != null) {
+      delays.finishRecovery(node, check);
+    }
     endSecondRecovery(node);
     if (isFirstRecoveryPending(node)) {
       firstRecoveredState = state;
@@ -265,6 +280,9 @@ final class ExhaustiveStrategy implements SearchStrategy {
       }
     }
     long recoveryCount = repeatedDisk ? 0 : selectSecondCrashes();
+    if (delays != null) {
+      corpusCandidates.addAll(delays.getCandidates());
+    }
     CrashPointCounts counts =
         new CrashPointCounts(0, 0, recoveryCount, secondCrashes.size() - recoveryCount, 0, 0);
     return new SearchReport(counts, List.of(), corpusCandidates, List.of(), recovery, List.of());

@@ -1,5 +1,10 @@
 package io.crashpoint.explorer.strategy;
 
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.TestResults;
+import java.util.ArrayList;
 import static io.crashpoint.explorer.TestTargets.CORRECT;
 import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
@@ -32,9 +37,15 @@ class ExhaustiveStrategyTest {
   private static final String STEPS =
       "\nsteps: [{elect: A}, {write: 3}, {crash: {nodes: B, kind: process-kill}}, {restart: B}]";
 
-  private static List<CallAddress> listAddresses(RunResult result) {
-    assertThat(result.corpusCandidates()).isNotEmpty().allMatch(CorpusCandidate::isRequired);
+  private static List<CorpusCandidate> listCrashes(RunResult result) {
     return result.corpusCandidates().stream()
+        .filter(candidate -> !candidate.isRecoveryDelay())
+        .toList();
+  }
+
+  private static List<CallAddress> listAddresses(RunResult result) {
+    assertThat(listCrashes(result)).isNotEmpty().allMatch(CorpusCandidate::isRequired);
+    return listCrashes(result).stream()
         .map(candidate -> candidate.fault().address())
         .toList();
   }
@@ -91,14 +102,38 @@ class ExhaustiveStrategyTest {
         .isGreaterThan(addresses.size() + 1);
     assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);
 
-    assertThat(result.corpusCandidates())
+    assertThat(listCrashes(result))
         .map(candidate -> crashed.withFault(candidate.fault(), null))
         .map(schedule -> executor.executeRun(new RunTask(2, schedule, 1), new SearchState()))
-        .allMatch(run -> run.corpusCandidates().isEmpty())
+        .allMatch(run -> listCrashes(run).isEmpty())
         .anyMatch(
             run ->
                 run.violation() != null
                     && run.violation().message().contains("second-start is incomplete"));
+  }
+
+  @Test
+  void sweepDelaysEachKindOfRecoveryOnce() {
+    String config = "runs: 100000\nsweep: {nodes: B, phase: follower}" + STEPS;
+    RunExecutor executor = createExecutor(CORRECT, config);
+    List<RunTask> delayedRuns = new ArrayList<>();
+
+    CampaignTotals totals =
+        TestResults.runSearch(
+            config,
+            task -> {
+              List<Fault> faults = task.schedule().faults();
+              if (faults.size() == 2 && faults.get(1).effect().kind() == FaultKind.SLOW_CALL) {
+                delayedRuns.add(task);
+              }
+              return executor.executeRun(task, new SearchState());
+            });
+
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(delayedRuns).map(RunTask::originClassHash).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(delayedRuns)
+        .map(run -> run.schedule().faults().get(1).address())
+        .allMatch(address -> address.incarnation() == 2 && address.phase() == Phase.RECOVERY);
   }
 
   @Test
@@ -180,9 +215,7 @@ class ExhaustiveStrategyTest {
             "disk: {model: process}\nsweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
-    return executor
-        .executeRun(new RunTask(1, crashed, 1), new SearchState())
-        .corpusCandidates()
+    return listCrashes(executor.executeRun(new RunTask(1, crashed, 1), new SearchState()))
         .stream()
         .collect(
             Collectors.groupingBy(

@@ -31,6 +31,7 @@ final class LeaderSteps {
   private final Clients clients;
   private final TraceValidator validator;
   private final ScriptMonitor monitor;
+  private final Runnable livenessCheck;
   private final EventQueue queue;
 
   LeaderSteps(
@@ -38,7 +39,9 @@ final class LeaderSteps {
       ConsensusGroup group,
       Clients clients,
       TraceValidator validator,
-      ScriptMonitor monitor) {
+      ScriptMonitor monitor,
+      Runnable livenessCheck) {
+    this.livenessCheck = livenessCheck;
     this.context = context;
     this.group = group;
     cluster = group.getCluster();
@@ -83,8 +86,9 @@ final class LeaderSteps {
   private boolean electByLongerLog(long candidates) {
     for (int count = 0; count < LONGER_LOG_ATTEMPT_COUNT && !queue.isHalted(); count++) {
       queue.advanceTime(context.getElectionTimeouts(MERGE_ELECTION_TIMEOUTS));
-      // An election would end a stall that the earlier attempts caused, and so hide it.
       if (!replicateWrite(group.getSavedVoters(), context.getElectionTimeouts(4))) {
+        // Any election, here or in a later step, would end a stall that the attempts have caused.
+        livenessCheck.run();
         return false;
       }
       cluster

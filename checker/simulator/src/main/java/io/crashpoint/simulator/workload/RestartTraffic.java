@@ -1,5 +1,9 @@
 package io.crashpoint.simulator.workload;
 
+import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.Phase;
+import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -33,6 +37,7 @@ public final class RestartTraffic {
     Cluster cluster = group.getCluster();
     RestartTraffic traffic = new RestartTraffic(context, cluster.getNetwork(), clients);
     cluster.setRestartListener(traffic::handleRestart);
+    cluster.setFaultListener(fault -> traffic.handleFault(cluster.getNode(fault.node()), fault));
     long replayPercent = context.getSetting(EnvironmentSettings.REPLAY_PERCENT);
     if (replayPercent > 0) {
       group
@@ -44,6 +49,23 @@ public final class RestartTraffic {
                     && traffic.random.drawPercent(replayPercent)) {
                   cluster.getNetwork().replayStalePackets(node);
                 }
+              });
+    }
+  }
+
+  /** A node whose recovery waits for a slow call always gets a read and a write meanwhile. */
+  private void handleFault(ClusterNode node, InjectedFault fault) {
+    CallAddress address = fault.address();
+    if (fault.effect().kind() == FaultKind.SLOW_CALL
+        && address != null
+        && address.phase() == Phase.RECOVERY) {
+      context
+          .queue()
+          .scheduleAfter(
+              fault.effect().downtimeMicros() / 2,
+              () -> {
+                clients.callOnce(node, true);
+                clients.callOnce(node, false);
               });
     }
   }
