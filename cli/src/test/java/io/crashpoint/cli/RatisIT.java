@@ -160,6 +160,22 @@ class RatisIT {
   }
 
   @Test
+  void replicatesAndRecoversTheLargestCommand() {
+    int commandBytes = BUILD.target().getTarget().getSizeLimits().maxCommandBytes();
+    Scenario scenario =
+        BUILD.createScenario(
+            ConfigReader.parse(
+                "large.yaml",
+                "steps: [{elect: A}, {write_sized: %s}, {catch_up: all}, {crash: {nodes: B, kind: process-kill}}]"
+                    .formatted(commandBytes)));
+
+    RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
+
+    assertThat(commandBytes).isGreaterThan(4_000_000);
+    assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void maskEndsThePreemptionsOfOneIncarnation() {
     Scenario scenario =
         BUILD

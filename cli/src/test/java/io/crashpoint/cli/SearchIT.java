@@ -288,7 +288,12 @@ steps:
 
   @Test
   void shrinksAwayTheFaultsThatAFindingDoesNotNeed() throws IOException, InterruptedException {
-    String config = "runs: 40\nstrategy: random\nfaults: {crashes: 30}";
+    String harmlessFaults =
+        "{crash: {nodes: B, kind: process-kill}}, {write: 1}, {catch_up: all}, {crash: {nodes: C, kind: process-kill, at_call: 1}}, {write: 2}, {catch_up: all}, ";
+    String config =
+        "runs: 4\nstrategy: random\nsteps: [{elect: A}, "
+            + harmlessFaults.repeat(5)
+            + "{wait: 200ms}, {crash: {nodes: B, at_call: 2}}, {write: 1}]";
     try (LoadedTarget mutant = loadTarget(Launcher.buildMutant("ack-before-log-sync"))) {
       FindingGroup group = runCampaign(mutant, config).getFindingGroups().get(0);
       assertThat(shrinkGroup(createExecutor(mutant, config), group).faultCount()).isEqualTo(1);

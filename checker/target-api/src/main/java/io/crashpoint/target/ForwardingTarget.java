@@ -74,6 +74,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public Map<String, String> getCommandSettings(long commandBytes) {
+    return delegate.getCommandSettings(commandBytes);
+  }
+
+  @Override
   public boolean toleratesPartialPartitions(NodeSettings settings) {
     return delegate.toleratesPartialPartitions(settings);
   }

@@ -69,6 +69,14 @@ public interface TargetDeclarations {
     return Map.of();
   }
 
+  /**
+   * Returns the library settings that a command of {@code commandBytes} needs, where the default
+   * choices keep a buffer small. A run gets them unless its profile gives another value.
+   */
+  default Map<String, String> getCommandSettings(long commandBytes) {
+    return Map.of();
+  }
+
   // Promises that depend on settings or files; each turns on a check
 
   /**

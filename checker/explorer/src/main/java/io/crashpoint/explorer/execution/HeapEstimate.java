@@ -11,6 +11,7 @@ import io.crashpoint.simulator.workload.PaddingIndex;
 /** The heap that one run of a campaign may need, which limits how many execute at once. */
 public record HeapEstimate(long runBytes) {
   private static final long BYTES_PER_SNAPSHOT_BYTE = 20;
+  private static final long VALUES_PER_RUN = 500;
   private static final long BASE_BYTES = 64 << 20;
 
   /** See journal/bugs/heap-estimate-ignores-operations.md for the measurement. */
@@ -29,6 +30,13 @@ public record HeapEstimate(long runBytes) {
                 Math::max);
     // The disks pack the padding of larger snapshots.
     long storedBytes = Math.min(snapshotBytes, 2 * PaddingIndex.MIN_SNAPSHOT_BYTES);
+    long valueBytes =
+        config.profiles().stream()
+            .flatMap(profile -> profile.getChoices(TrafficSettings.VALUE_BYTES).stream())
+            .reduce(0L, Math::max);
+    if (valueBytes > Settings.SMALL_VALUE_BYTES) {
+      storedBytes += Math.min(Settings.VALUE_BUDGET_BYTES, VALUES_PER_RUN * valueBytes);
+    }
     return new HeapEstimate(
         Math.max(BASE_BYTES, BYTES_PER_OPERATION * getMaxOperationCount(config))
             + BYTES_PER_SNAPSHOT_BYTE * storedBytes);

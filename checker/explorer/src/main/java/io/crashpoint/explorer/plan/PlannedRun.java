@@ -1,9 +1,9 @@
 package io.crashpoint.explorer.plan;
 
 import io.crashpoint.explorer.CorpusCandidate;
-import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.FaultKind;
 
 /** A run that is queued; {@code classKey} becomes its {@link RunTask#originClassHash}. */
 public record PlannedRun(Schedule schedule, long classKey) {

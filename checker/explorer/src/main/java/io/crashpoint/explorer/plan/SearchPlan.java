@@ -1,7 +1,5 @@
 package io.crashpoint.explorer.plan;
 
-import java.util.TreeSet;
-import java.util.Set;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -15,6 +13,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 
 /**

@@ -62,7 +62,6 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private final List<CorpusCandidate> corpusCandidates = new ArrayList<>();
   private final List<SecondCrash> secondCrashes = new ArrayList<>();
 
-
   /** Null unless this is a run of a sweep whose last fault is a crash. */
   private final @Nullable RecoveryDelays delays;
 
@@ -206,7 +205,10 @@ final class ExhaustiveStrategy implements SearchStrategy {
   }
 
   private boolean isSecondCrash(@Nullable CallAddress address) {
-    return config.isSweep() && faults.size() > 1 && faults.get(1).effect().kind().isCrash() && faults.get(1).address().equals(address);
+    return config.isSweep()
+        && faults.size() > 1
+        && faults.get(1).effect().kind().isCrash()
+        && faults.get(1).address().equals(address);
   }
 
   /** Returns whether {@code node} had yet to recover from the second crash. */

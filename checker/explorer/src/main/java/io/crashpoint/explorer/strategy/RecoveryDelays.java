@@ -18,10 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Proposes a slow call at the first call of each kind and file role in the recovery from one crash of
- * a sweep. Messages and timers then reach the node at that call, whatever the timing of the script.
- * Recoveries with the same sequence of such calls and the same history get equal keys, and the
- * campaign makes one run for each key.
+ * Proposes a slow call at the first call of each kind and file role in the recovery from one crash
+ * of a sweep. Messages and timers then reach the node at that call, whatever the timing of the
+ * script. Recoveries with the same sequence of such calls and the same history get equal keys, and
+ * the campaign makes one run for each key.
  */
 final class RecoveryDelays {
   /** Long enough for the node's own election timer, which may be twice the timeout. */

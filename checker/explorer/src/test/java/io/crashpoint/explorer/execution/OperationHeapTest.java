@@ -20,6 +20,16 @@ class OperationHeapTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2500, 32", "1MB, 7"})
+  void largeValuesLimitTheThreadCount(String valueBytes, int expectedThreadCount) {
+    HeapEstimate estimate =
+        HeapEstimate.estimateRun(
+            ConfigReader.parse("test.yaml", "traffic: {value_bytes: " + valueBytes + "}"));
+
+    assertThat(estimate.limitThreadCount(32, 8L << 30)).isEqualTo(expectedThreadCount);
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "'{traffic: {operations: 10000000}}', 14306",
     "'{traffic: {operations: 1000000}}', 1000"

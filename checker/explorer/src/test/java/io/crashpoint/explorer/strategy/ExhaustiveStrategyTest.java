@@ -1,10 +1,5 @@
 package io.crashpoint.explorer.strategy;
 
-import io.crashpoint.scenario.setting.FaultKind;
-import io.crashpoint.model.Verdict;
-import io.crashpoint.explorer.plan.CampaignTotals;
-import io.crashpoint.explorer.TestResults;
-import java.util.ArrayList;
 import static io.crashpoint.explorer.TestTargets.CORRECT;
 import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
@@ -18,16 +13,21 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SearchState;
+import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Answer;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Phase;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -45,9 +45,7 @@ class ExhaustiveStrategyTest {
 
   private static List<CallAddress> listAddresses(RunResult result) {
     assertThat(listCrashes(result)).isNotEmpty().allMatch(CorpusCandidate::isRequired);
-    return listCrashes(result).stream()
-        .map(candidate -> candidate.fault().address())
-        .toList();
+    return listCrashes(result).stream().map(candidate -> candidate.fault().address()).toList();
   }
 
   private static List<CallAddress> listAddresses(LoadedTarget target, String config) {
@@ -215,8 +213,7 @@ class ExhaustiveStrategyTest {
             "disk: {model: process}\nsweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     Fault first = executeFirstRun(executor).corpusCandidates().get(0).fault();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(first, null);
-    return listCrashes(executor.executeRun(new RunTask(1, crashed, 1), new SearchState()))
-        .stream()
+    return listCrashes(executor.executeRun(new RunTask(1, crashed, 1), new SearchState())).stream()
         .collect(
             Collectors.groupingBy(
                 candidate -> candidate.fault().address().phase(), Collectors.counting()));

@@ -2,11 +2,13 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Profile;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -23,12 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class LibrarySettings {
   private final SortedMap<String, List<String>> declaredChoices;
   private final Map<String, SettingType> declaredTypes;
-  private final Map<String, String> loadSettings;
+  private final Target target;
 
   public LibrarySettings(Target target) {
     declaredChoices = target.getSettingChoices();
     declaredTypes = target.getSettingTypes();
-    loadSettings = target.getLoadSettings();
+    this.target = target;
   }
 
   /**
@@ -43,8 +45,11 @@ public final class LibrarySettings {
             choices.put(name, profile.steps() == null ? values : values.subList(0, 1)));
     if (profile.steps() != null
         && profile.steps().stream().anyMatch(Step.SettleUnderLoad.class::isInstance)) {
-      loadSettings.forEach((name, value) -> choices.put(name, List.of(value)));
+      target.getLoadSettings().forEach((name, value) -> choices.put(name, List.of(value)));
     }
+    target
+        .getCommandSettings(getMaxCommandBytes(profile))
+        .forEach((name, value) -> choices.put(name, List.of(value)));
     Set<String> givenNames = new HashSet<>();
     profile
         .libraryChoices()
@@ -58,6 +63,17 @@ public final class LibrarySettings {
                   name, values.stream().map(value -> parseValue(profile, name, value)).toList());
             });
     return choices;
+  }
+
+  private static long getMaxCommandBytes(Profile profile) {
+    // A compare-and-set holds two values.
+    long maxBytes = 2 * Collections.max(profile.getChoices(TrafficSettings.VALUE_BYTES));
+    for (Step step : Objects.requireNonNullElse(profile.steps(), List.<Step>of())) {
+      if (step instanceof Step.WriteSized write) {
+        maxBytes = Math.max(maxBytes, write.bytes());
+      }
+    }
+    return maxBytes;
   }
 
   /**

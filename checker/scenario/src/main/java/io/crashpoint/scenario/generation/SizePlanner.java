@@ -22,6 +22,7 @@ import io.crashpoint.target.Target;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -49,6 +50,8 @@ final class SizePlanner {
 
   /** The chunk count that a large state needs at most, where the chunk size is free. */
   private static final long FEW_CHUNK_COUNT = 32;
+
+  private static final long CHUNKS_PER_VALUE = 16;
 
   private static final long SHORT_RUN_BYTES = 1 << 20;
   private static final long SHORT_RUN_SNAPSHOT_BYTES = 8 << 20;
@@ -120,9 +123,22 @@ final class SizePlanner {
       underLoad = true;
       prepareLoad();
     }
+    fitChunksToValues();
     limitMessageSizes();
     return new SizePlan(
         settings, library, commandBytes, entryCount, underLoad, shortened, singleSnapshot);
+  }
+
+  /** Large values fill a snapshot, which would otherwise have thousands of small chunks. */
+  private void fitChunksToValues() {
+    long chunkBytes =
+        Math.min(
+            getMaxChunkBytes(), settings.getLong(TrafficSettings.VALUE_BYTES) / CHUNKS_PER_VALUE);
+    if (!isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
+        && isGiven(TrafficSettings.VALUE_BYTES)
+        && chunkBytes > settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES)) {
+      settings = settings.withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, chunkBytes);
+    }
   }
 
   /**
@@ -232,6 +248,7 @@ final class SizePlanner {
       entryCount = 1;
       commandBytes = maximum + (RARELY.drawOutcome(random) ? 1 : 0);
     }
+    applyLibrarySettings(target.getCommandSettings(commandBytes));
     if (batchBytes > SHORT_RUN_BYTES) {
       shortenRun();
     }
@@ -351,14 +368,7 @@ final class SizePlanner {
   /** A slow transfer takes up to 64 election timeouts, and each chunk a part of a heartbeat. */
   private void prepareLoad() {
     settings = settings.withValue(FaultSettings.RECONFIGURATIONS, 0L);
-    target
-        .getLoadSettings()
-        .forEach(
-            (name, value) -> {
-              if (!LibrarySettings.isGiven(profile, name)) {
-                library.put(name, value);
-              }
-            });
+    applyLibrarySettings(target.getLoadSettings());
     if (isGiven(EnvironmentSettings.BANDWIDTH) || !SOMETIMES.drawOutcome(random)) {
       return;
     }
@@ -379,6 +389,15 @@ final class SizePlanner {
     settings =
         settings.withValue(
             EnvironmentSettings.BANDWIDTH, messageBytes * ValueType.SECOND / chunkMicros);
+  }
+
+  private void applyLibrarySettings(Map<String, String> required) {
+    required.forEach(
+        (name, value) -> {
+          if (!LibrarySettings.isGiven(profile, name)) {
+            library.put(name, value);
+          }
+        });
   }
 
   private SizeDistribution createDistribution() {

@@ -17,6 +17,12 @@ public final class Settings {
   /** The smallest snapshot of a full-size run. */
   public static final long FULL_SIZE_SNAPSHOT_BYTES = 20_000_000;
 
+  /** Larger values are charged to {@link #VALUE_BUDGET_BYTES}. */
+  public static final long SMALL_VALUE_BYTES = 4096;
+
+  /** Bounds the large values of one generated run, of which every node keeps several copies. */
+  public static final long VALUE_BUDGET_BYTES = 48 << 20;
+
   private static final int MAX_CHUNK_BYTES = 1 << 28;
 
   private final Object[] values;

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.workload;
 
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.RunContext;
@@ -29,9 +30,12 @@ final class CommandSizes {
   private final long[] logEndOffsets;
   private long overheadBytes = MAX_OVERHEAD_BYTES;
   private int commandCount;
+  private final boolean scripted;
+  private long remainingBytes = Settings.VALUE_BUDGET_BYTES;
 
   CommandSizes(RunContext context, RandomStream random) {
     this.random = random;
+    scripted = context.scenario().script().stepCount() > 0;
     maxValueBytes = context.getSetting(TrafficSettings.VALUE_BYTES);
     boundaryPercent = context.getSetting(TrafficSettings.BOUNDARY_PERCENT);
     boundaries =
@@ -70,8 +74,24 @@ final class CommandSizes {
     if (valueBytes < 1 || valueBytes > maxValueBytes) {
       valueBytes = random.drawBetween(1, maxValueBytes);
     }
+    if (valueBytes > Settings.SMALL_VALUE_BYTES && !scripted) {
+      valueBytes = chargeBudget(valueBytes);
+    }
     recentSizes[commandCount++ % RECENT_SIZE_COUNT] = (int) valueBytes + headerBytes;
     return (int) valueBytes;
+  }
+
+  /**
+   * Returns {@code valueBytes} or a small size. Once half of the budget is used, large values
+   * become rarer as the rest shrinks, so that late steps still get some.
+   */
+  private long chargeBudget(long valueBytes) {
+    long halfBytes = Settings.VALUE_BUDGET_BYTES / 2;
+    if (remainingBytes < halfBytes && random.nextLong(halfBytes) >= remainingBytes) {
+      return random.drawBetween(1, Settings.SMALL_VALUE_BYTES);
+    }
+    remainingBytes -= valueBytes;
+    return valueBytes;
   }
 
   private long drawCommandBytes(int node) {

@@ -1,14 +1,14 @@
 package io.crashpoint.simulator.workload;
 
-import io.crashpoint.simulator.fault.InjectedFault;
-import io.crashpoint.scenario.setting.FaultKind;
-import io.crashpoint.scenario.step.Phase;
-import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;

@@ -10,6 +10,8 @@ import io.crashpoint.trace.LogEntry;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CommandSizesTest {
   @Test
@@ -32,5 +34,21 @@ class CommandSizesTest {
     for (int expected : List.of(511, 512, 513)) {
       assertThat(fileSizes).filteredOn(size -> size == expected).hasSizeGreaterThan(40);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 45, 56", "1, 900, 1100"})
+  void onlyAGeneratedRunLimitsItsLargeValues(
+      int scriptedStepCount, long minMegabytes, long maxMegabytes) {
+    RunContext context =
+        FakeRuns.createContext(
+            "traffic: {value_bytes: 1MB}\nscenario_seed: 1\nsteps: [settle]\nscripted_steps: "
+                + scriptedStepCount);
+    CommandSizes sizes = new CommandSizes(context, context.createRandom("test", 0));
+
+    long byteCount =
+        IntStream.range(0, 2_000).mapToLong(index -> sizes.drawValueBytes(0, 30)).sum();
+
+    assertThat(byteCount / 1_000_000).isBetween(minMegabytes, maxMegabytes);
   }
 }

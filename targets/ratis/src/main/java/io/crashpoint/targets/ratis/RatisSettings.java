@@ -14,7 +14,15 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 
 /** The choices that an application of Ratis has: its properties, and how it integrates. */
 final class RatisSettings {
-  static final int BATCH_BYTES = 32 << 10;
+  /** The limit of a batch, and so of an entry. */
+  static final String BATCH_BYTES = "log_appender_buffer_byte-limit";
+
+  /** Ratis's default. */
+  static final int MAX_BATCH_BYTES = 4 << 20;
+
+  /** Each start of a node allocates a direct buffer of the batch size, so most runs have this. */
+  static final int SMALL_BATCH_BYTES = 32 << 10;
+
   static final int ENTRY_HEADER_BYTES = 128;
 
   /** Whether commands are applied on a thread of the application. */
@@ -81,6 +89,7 @@ final class RatisSettings {
     choices.put("grpc_server_leader_outstanding_appends_max", List.of("8", "128", "2"));
     choices.put("leaderelection_pre-vote", List.of("true", "true", "false"));
     choices.put("log_append-entries_compose_enabled", MOSTLY_TRUE);
+    choices.put(BATCH_BYTES, List.of(Integer.toString(SMALL_BATCH_BYTES)));
     choices.put("log_appender_buffer_element-limit", List.of("0", "1", "8"));
     choices.put("log_async-flush_enabled", MOSTLY_FALSE);
     choices.put("log_force_sync_num", List.of("128", "128", "2"));
@@ -158,9 +167,12 @@ final class RatisSettings {
     properties.set(PREFIX + "rpc.timeout.min", timeoutMillis + "ms");
     properties.set(PREFIX + "rpc.timeout.max", 2 * timeoutMillis + "ms");
     properties.set(PREFIX + "read.option", "LINEARIZABLE");
-    // The default buffers take megabytes for each start of a node.
-    properties.setInt(PREFIX + "log.write.buffer.size", BATCH_BYTES + ENTRY_HEADER_BYTES);
-    properties.setInt(PREFIX + "log.appender.buffer.byte-limit", BATCH_BYTES);
+    // Ratis requires its write buffer and its queue to hold the largest entry.
+    int bufferBytes = settings.getLibraryInteger(BATCH_BYTES, 1) + ENTRY_HEADER_BYTES;
+    properties.setInt(PREFIX + "log.write.buffer.size", bufferBytes);
+    if (RaftServerConfigKeys.Log.queueByteLimit(properties).getSize() < bufferBytes) {
+      properties.setInt(PREFIX + "log.queue.byte-limit", bufferBytes);
+    }
     properties.setInt(
         PREFIX + "log.appender.snapshot.chunk.size.max", settings.snapshotChunkBytes());
     properties.setBoolean(
