@@ -38,6 +38,7 @@
     </svg>
   </section>
 @endif
+@template.rules(report.checkCoverage())
 <h2>Situations <span class="note">${Situation.listGoals().size() - report.listUnreachedSituations().size()} of ${Situation.listGoals().size()} reached</span></h2>
 <section id="situations">
   @for(Situation situation : Situation.listGoals())

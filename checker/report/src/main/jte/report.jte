@@ -24,7 +24,7 @@
     <dt>configuration</dt><dd>${java.util.Objects.toString(report.commands().configFile(), "the default campaign")},
       seed ${report.campaign().config().getLong(Option.SEED)}</dd>
     <dt>baseline</dt><dd>${java.util.Objects.toString(report.provenance().baselineDirectory(), "none")}</dd>
-    <dt>not covered</dt><dd><a href="#situations">${String.join("; ", report.describeUncovered())}</a></dd>
+    <dt>not covered</dt><dd><a href="#rule-checks">${String.join("; ", report.describeUncovered())}</a></dd>
   </dl>
   <dl class="counts">
     @template.count("planned", report.getPlannedCount(), false)

@@ -31,7 +31,9 @@ class ClaimLevelIT {
                 "--target",
                 RaftVariantBundle.createBundle(directory, variant))
             .assertStatus(0);
-    assertThat(result.output()).contains("rules off: ", "(claim level LOG)");
+    assertThat(result.output())
+        .containsPattern("(?m)^unchecked +rules off: .*log-mismatch.* claim level LOG")
+        .doesNotContainPattern("(?m)^ok .*log-mismatch");
   }
 
   @Test

@@ -5,7 +5,6 @@ import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.EarlierFinding;
-import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.SummaryWriter;
 import io.crashpoint.report.evidence.StoredText;
@@ -32,9 +31,8 @@ public final class ReportFiles {
           .forEach((name, text) -> files.put(OutputDirectory.FINDINGS + "/" + name, text));
     }
     Map<String, String> texts = new TreeMap<>();
-    // A finding leaves the baseline only as fixed.
-    for (EarlierFinding earlier : report.listAbsentFindings()) {
-      if (earlier.status() != FindingStatus.FIXED && earlier.baselineText() != null) {
+    for (EarlierFinding earlier : report.listCarriedFindings()) {
+      if (earlier.baselineText() != null) {
         texts.putIfAbsent(
             OutputDirectory.FINDINGS + "/" + earlier.id() + ".yaml", earlier.baselineText());
       }

@@ -9,6 +9,7 @@ import io.crashpoint.scenario.config.Mute;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.simulator.coverage.CoverageTable;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -42,7 +43,8 @@ public record CampaignReport(
     Provenance provenance,
     Usage usage,
     Instant time,
-    @Nullable UncoveredSites uncoveredSites) {
+    @Nullable UncoveredSites uncoveredSites,
+    CheckCoverage checkCoverage) {
   /** Accompanies every report with a muted finding. */
   public static final String MUTE_WARNING =
       "Muted runs count as violated, and another bug can share a muted signature. Only a build with the fix can pass.";
@@ -99,7 +101,8 @@ public record CampaignReport(
         provenance,
         usage,
         time,
-        uncoveredSites);
+        uncoveredSites,
+        checkCoverage);
   }
 
   public List<ReportedGroup> listGroups() {
@@ -152,6 +155,19 @@ public record CampaignReport(
         : earlierFindings.stream()
             .filter(earlier -> Collections.disjoint(findingIds, earlier.findingIds()))
             .toList();
+  }
+
+  /**
+   * Returns the absent findings that the next campaign reruns. A fix often removes the calls that
+   * the other findings of its group need, so those leave with it, unless a check has failed.
+   */
+  public List<EarlierFinding> listCarriedFindings() {
+    boolean decided = checks.stream().allMatch(check -> check.verdict() == Verdict.PASS);
+    return listGroups().stream()
+        .filter(group -> !decided || group.status() != FindingStatus.FIXED)
+        .flatMap(group -> group.absentFindings().stream())
+        .filter(earlier -> earlier.status() != FindingStatus.FIXED)
+        .toList();
   }
 
   public boolean isMuted(ReportedFinding finding) {
@@ -250,6 +266,12 @@ public record CampaignReport(
   /** Returns a phrase for each kind of thing that the campaign did not cover. */
   public List<String> describeUncovered() {
     List<String> phrases = new ArrayList<>();
+    checkCoverage.describeUnchecked().ifPresent(phrases::add);
+    phrases.add(
+        "%s of %s rule checks never reached"
+            .formatted(
+                checkCoverage.listRows(CoverageTable.State.NOT_COVERED).size(),
+                checkCoverage.rows().size()));
     phrases.add(
         listUnreachedSituations().size()
             + " of "

@@ -12,6 +12,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.simulator.coverage.CoverageTable;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
@@ -94,6 +95,7 @@ public final class SummaryWriter {
     for (Situation situation : Situation.values()) {
       reached.put(ValueType.formatName(situation), totals.getReachCount(situation));
     }
+    writeCheckCoverage(summary.putArray("rule_checks"), report.checkCoverage());
     UncoveredSites sites = report.uncoveredSites();
     if (sites != null) {
       ObjectNode coverage = summary.putObject("library_coverage");
@@ -161,6 +163,19 @@ public final class SummaryWriter {
             .put("status", ValueType.formatName(earlier.status()))
             .put("detail", earlier.detail());
       }
+    }
+  }
+
+  private static void writeCheckCoverage(ArrayNode array, CheckCoverage coverage) {
+    for (CoverageTable.Row row : coverage.rows()) {
+      ObjectNode node =
+          array
+              .addObject()
+              .put("id", row.id())
+              .put("state", CheckCoverage.formatState(row.state()))
+              .put("run_count", row.runCount());
+      row.rules().forEach(node.putArray("rules")::add);
+      row.missingDeclarations().forEach(node.putArray("missing_declarations")::add);
     }
   }
 

@@ -13,6 +13,7 @@ import io.crashpoint.model.Answer;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.report.xml.JUnitWriter;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Signatures;
@@ -171,6 +172,33 @@ class VerdictPropertyTest {
     return elements.stream().filter(element -> random.nextInt(100) < percent).toList();
   }
 
+  @Test
+  void theOtherFindingsOfAFixedGroupLeaveTheBaseline() {
+    List<EarlierFinding> baseline =
+        List.of(
+            createGroupMember("a1", "a", FindingStatus.FIXED),
+            createGroupMember("a2", "a", FindingStatus.NOT_REPRODUCED),
+            createGroupMember("b1", "b", FindingStatus.NOT_REPRODUCED),
+            createGroupMember("c1", "c", FindingStatus.FIXED),
+            createGroupMember("c2", "c", FindingStatus.ONGOING));
+
+    assertThat(createReport("", List.of(), List.of(), baseline).listCarriedFindings())
+        .map(EarlierFinding::id)
+        .containsExactly("b1", "c2");
+  }
+
+  @Test
+  void aFailureInTheXmlHasATypeAndABody() {
+    List<EarlierFinding> baseline = List.of(createGroupMember("a1", "a", FindingStatus.ONGOING));
+
+    assertThat(JUnitWriter.formatReport(createReport("", List.of(), List.of(), baseline)))
+        .contains("<failure message=\"detail\" type=\"crashpoint.findings\">detail</failure>");
+  }
+
+  private static EarlierFinding createGroupMember(String id, String group, FindingStatus status) {
+    return new EarlierFinding(id, group, "title", "signature", status, "detail", List.of(id), "");
+  }
+
   private static CampaignReport createReport(
       String mutes,
       List<String> violated,
@@ -192,7 +220,8 @@ class VerdictPropertyTest {
         new Provenance(List.of(), null, commands),
         new Usage(0, 0, 0, 0),
         TIME,
-        null);
+        null,
+        new CheckCoverage(List.of()));
   }
 
   private static RunResult createResult(RunTask run, List<String> violated) {

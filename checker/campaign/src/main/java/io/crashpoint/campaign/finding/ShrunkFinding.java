@@ -24,6 +24,7 @@ import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.ReplayMismatchException;
 import io.crashpoint.triage.location.PreemptionTrial;
 import io.crashpoint.triage.location.SuspectRanker;
 import io.crashpoint.triage.shrink.KillTrial;
@@ -182,8 +183,8 @@ public record ShrunkFinding(
   private static void checkDigest(long traceDigest, String actualDigest, String source) {
     String expectedDigest = RunResult.formatDigest(traceDigest);
     if (!actualDigest.equals(expectedDigest)) {
-      throw new IllegalStateException(
-          "expected trace digest %s, but %s gave %s; the target is not deterministic"
+      throw new ReplayMismatchException(
+          "expected trace digest %s, but %s gave %s"
               .formatted(expectedDigest, source, actualDigest));
     }
   }

@@ -7,10 +7,10 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.SearchPlan;
-import io.crashpoint.model.RuleCoverage;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
+import io.crashpoint.report.CheckCoverage;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
@@ -19,6 +19,7 @@ import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.simulator.coverage.CoverageTable;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;
 import io.crashpoint.triage.finding.FindingGroup;
@@ -67,14 +68,12 @@ public final class StateReports {
         confirmed != null);
   }
 
-  /** Reads the evidence of each confirmed finding, and then {@code usage}. */
+  /** Reads {@code usage} last, since the sites of a large library take seconds to list. */
   public static CampaignReport createReport(
       Build build, CampaignInputs inputs, CampaignState state, Supplier<Usage> usage) {
     SearchPlan search = state.getMainSearch();
     List<Check> checks =
         new ArrayList<>(TotalsChecks.listChecks(inputs.config(), search.getTotals()));
-    RuleCoverage.describeDisabledRules(build.target().getTarget().getProtocolProfile())
-        .forEach(reason -> checks.add(new Check("rules off", Verdict.PASS, reason)));
     List<EarlierFinding> earlierFindings =
         addObservations(build, inputs, state, collectReruns(inputs, state, checks));
     for (int index = 1; index < state.listSearches().size(); index++) {
@@ -94,7 +93,13 @@ public final class StateReports {
     checkDeterminism(state).ifPresent(checks::add);
     Optional.ofNullable(state.getCanaryCheck()).ifPresent(checks::add);
     List<ReportedFinding> findings = collectFindings(build, inputs, state, checks);
-    Usage finalUsage = usage.get();
+    UncoveredSites uncoveredSites =
+        state.hasFailedFast()
+            ? null
+            : UncoveredSites.findSites(build.target().listLibrarySites(), search::hasFeature);
+    var checkCoverage =
+        new CheckCoverage(
+            CoverageTable.listRows(build.target(), search.getTotals()::getPreconditionCount));
     return new CampaignReport(
         build.createCampaign(inputs.config()),
         search.getTotals(),
@@ -103,11 +108,10 @@ public final class StateReports {
         checks,
         inputs.commands(),
         inputs.provenance(),
-        finalUsage,
+        usage.get(),
         Instant.ofEpochMilli(inputs.startTimeMillis()),
-        state.hasFailedFast()
-            ? null
-            : UncoveredSites.findSites(build.target().listLibrarySites(), search::hasFeature));
+        uncoveredSites,
+        checkCoverage);
   }
 
   private static List<EarlierFinding> collectReruns(

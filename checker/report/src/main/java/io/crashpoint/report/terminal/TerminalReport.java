@@ -11,6 +11,7 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.simulator.coverage.CoverageTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +113,18 @@ public final class TerminalReport {
               + (unreached.isEmpty()
                   ? "none of " + Situation.listGoals().size() + " situations"
                   : String.join(", ", unreached)));
+      List<String> uncoveredIds =
+          report.checkCoverage().listRows(CoverageTable.State.NOT_COVERED).stream()
+              .map(CoverageTable.Row::id)
+              .toList();
+      if (!uncoveredIds.isEmpty()) {
+        lines.add(formatLine("not covered", String.join(", ", uncoveredIds)));
+      }
     }
+    report
+        .checkCoverage()
+        .describeUnchecked()
+        .ifPresent(text -> lines.add(formatLine("unchecked", text)));
     lines.add(
         "time          "
             + Formats.formatDecimal(report.usage().elapsedSeconds())

@@ -95,6 +95,10 @@ public final class JUnitWriter {
               remainingSeconds));
       remainingSeconds = 0;
     }
+    if (!report.checkCoverage().listDisabledRules().isEmpty()) {
+      String message = report.checkCoverage().describeUnchecked().orElseThrow();
+      cases.add(new TestCase("crashpoint.checks", "unchecked rules", "skipped", message, "", 0));
+    }
     return cases;
   }
 
@@ -107,7 +111,13 @@ public final class JUnitWriter {
     if (!testCase.outcome().isEmpty()) {
       xml.writeStartElement(testCase.outcome());
       xml.writeAttribute("message", Formats.replaceControlCharacters(testCase.message()));
-      xml.writeCharacters(testCase.text());
+      if (!testCase.outcome().equals("skipped")) {
+        xml.writeAttribute("type", testCase.className());
+      }
+      // GitLab shows only the body.
+      xml.writeCharacters(
+          Formats.replaceControlCharacters(
+              testCase.text().isEmpty() ? testCase.message() : testCase.text()));
       xml.writeEndElement();
     }
     xml.writeEndElement();
