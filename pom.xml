@@ -19,6 +19,7 @@
     <module>checker/trace</module>
     <module>checker/model</module>
     <module>checker/disk</module>
+    <module>checker/rocksdb</module>
     <module>checker/target-api</module>
     <module>targets/raft</module>
     <module>targets/kafka</module>
@@ -76,6 +77,11 @@
       <dependency>
         <groupId>io.crashpoint</groupId>
         <artifactId>crashpoint-disk</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crashpoint</groupId>
+        <artifactId>crashpoint-rocksdb</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,112 @@
+package io.crashpoint.rocksdb.binding;
+
+import io.crashpoint.rocksdb.engine.ColumnFamily;
+import io.crashpoint.rocksdb.engine.Database;
+import io.crashpoint.rocksdb.engine.DatabaseDirectory;
+import io.crashpoint.rocksdb.engine.DatabaseOptions;
+import io.crashpoint.rocksdb.engine.FamilyDescriptor;
+import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The methods that open, flush, close and destroy a database. */
+final class DatabaseMethods {
+  private static final String DATABASES = "RocksDB|OptimisticTransactionDB";
+
+  private DatabaseMethods() {}
+
+  static void defineMethods(MethodTable table) {
+    defineOpen(table, "RocksDB", "open", DatabaseOptions.Access.READ_WRITE);
+    defineOpen(table, "RocksDB", "openROnly", DatabaseOptions.Access.READ_ONLY);
+    defineOpen(table, "OptimisticTransactionDB", "open", DatabaseOptions.Access.TRANSACTIONAL);
+    table.defineFunction("OptimisticTransactionDB", "getBaseDB", "J:J", call -> call.getLong(0));
+    table.defineProcedure(
+        DATABASES, "closeDatabase", "J", call -> call.getDatabase().closeDatabase());
+    table.defineProcedure(
+        "RocksDB", "destroyDB", "SJ", call -> DatabaseDirectory.destroyDatabase(call.getPath(0)));
+    table.defineFunction(
+        "RocksDB", "getName", "J:S", call -> call.getDatabase().getDirectory().toString());
+    table.defineFunction("RocksDB", "getEnv", "J:J", call -> HandleTable.ENVIRONMENT_HANDLE);
+    table.defineProcedure("RocksDB", "flush", "JJJs", DatabaseMethods::flushFamilies);
+    table.defineProcedure(
+        "RocksDB", "flushWal", "JZ", call -> call.getDatabase().flushWal(true, call.getBoolean(1)));
+    table.defineProcedure(
+        "RocksDB", "syncWal", "J", call -> call.getDatabase().flushWal(false, true));
+    table.defineProcedure(
+        "RocksDB", "pauseBackgroundWork", "J", call -> call.getDatabase().waitForBackgroundWork());
+    table.defineProcedure("RocksDB", "continueBackgroundWork", "J", NativeCall::getDatabase);
+    table.defineProcedure(
+        "RocksDB",
+        "compactRange",
+        "JRRJJ",
+        call ->
+            call.getDatabase()
+                .compactRange(
+                    call.getFamily(),
+                    call.arguments()[1] == null ? null : call.getBytes(0),
+                    call.arguments()[3] == null ? null : call.getBytes(1)));
+    // RocksDB never deletes a file of level 0 here, and the emulation has no other level.
+    table.defineProcedure("RocksDB", "deleteFilesInRanges", "JJMZ", NativeCall::getDatabase);
+  }
+
+  private static void defineOpen(
+      MethodTable table, String owner, String name, DatabaseOptions.Access access) {
+    table.defineFunction(
+        owner,
+        name,
+        "JSZ?:J",
+        call -> {
+          OptionValues options = call.getObject(0, OptionValues.class);
+          FamilyDescriptor family =
+              options.createFamilyDescriptor(FamilyDescriptor.getDefaultName());
+          return call.registerObject(openDatabase(call, access, List.of(family)));
+        });
+    table.defineFunction(
+        owner,
+        name,
+        "JSMJsZ?:Js",
+        call -> {
+          byte[][] names = call.getArgument(2, byte[][].class);
+          long[] optionHandles = call.getArgument(3, long[].class);
+          List<FamilyDescriptor> families =
+              IntStream.range(0, names.length)
+                  .mapToObj(
+                      index ->
+                          call.resolveHandle(optionHandles[index], OptionValues.class)
+                              .createFamilyDescriptor(names[index]))
+                  .toList();
+          Database database = openDatabase(call, access, families);
+          return Stream.concat(Stream.of(database), Stream.of(names).map(database::getFamily))
+              .mapToLong(call::registerObject)
+              .toArray();
+        });
+  }
+
+  private static Database openDatabase(
+      NativeCall call, DatabaseOptions.Access access, List<FamilyDescriptor> families)
+      throws IOException {
+    if (access == DatabaseOptions.Access.READ_ONLY && call.getBoolean(-1)) {
+      throw new UnsupportedFeatureException("errorIfWalFileExists");
+    }
+    DatabaseOptions options = call.getObject(0, OptionValues.class).createDatabaseOptions(access);
+    return new Database(call.host(), call.getPath(1), options, families);
+  }
+
+  private static void flushFamilies(NativeCall call) throws IOException {
+    Database database = call.getDatabase();
+    List<ColumnFamily> families =
+        call.arguments()[2] instanceof long[] handles
+            ? LongStream.of(handles)
+                .mapToObj(handle -> call.resolveHandle(handle, ColumnFamily.class))
+                .toList()
+            : List.of(database.getDefaultFamily());
+    if (call.getObject(1, OptionValues.class).isEnabled("waitforflush")) {
+      database.flushFamilies(families);
+    } else {
+      database.deferFlush(families);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package io.crashpoint.rocksdb.binding;
+
+import io.crashpoint.rocksdb.engine.ColumnFamily;
+import io.crashpoint.rocksdb.engine.Database;
+import io.crashpoint.rocksdb.engine.EngineHost;
+import io.crashpoint.rocksdb.engine.TableWriter;
+import io.crashpoint.rocksdb.engine.Transaction;
+import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
+import java.io.IOException;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The arguments of one call. Overloads and releases pass the same handles in different orders, so a
+ * handle is found by the type of its object.
+ */
+record NativeCall(
+    EngineHost host, HandleTable handles, Class<?> owner, Signature signature, Object[] arguments) {
+
+  <T> T getArgument(int index, Class<T> type) {
+    return type.cast(arguments[index < 0 ? arguments.length + index : index]);
+  }
+
+  /** A negative {@code index} counts from the end, as in every getter of an argument. */
+  long getLong(int index) {
+    return getArgument(index, Number.class).longValue();
+  }
+
+  boolean getBoolean(int index) {
+    return getArgument(index, Boolean.class);
+  }
+
+  Path getPath(int index) {
+    return host.resolvePath(getArgument(index, String.class));
+  }
+
+  /** Returns the object of the handle in argument {@code index}. */
+  <T> T getObject(int index, Class<T> type) {
+    return resolveHandle(getLong(index), type);
+  }
+
+  <T> T resolveHandle(long handle, Class<T> type) {
+    return type.cast(handles.getObject(handle));
+  }
+
+  /** Returns the first object of {@code type}. Every long argument must be a handle or 0. */
+  <T> @Nullable T findObject(Class<T> type) {
+    for (Object argument : arguments) {
+      if (argument instanceof Long handle
+          && handle != 0
+          && type.isInstance(handles.getObject(handle))) {
+        return resolveHandle(handle, type);
+      }
+    }
+    return null;
+  }
+
+  /** Returns the database of the receiver, which is a database or a transaction. */
+  Database getDatabase() {
+    Object receiver = getObject(0, Object.class);
+    Database database =
+        receiver instanceof Transaction transaction
+            ? transaction.getDatabase()
+            : (Database) receiver;
+    database.requireOpen();
+    return database;
+  }
+
+  /** Returns the column family among the arguments, or else the default one. */
+  ColumnFamily getFamily() {
+    ColumnFamily family = findObject(ColumnFamily.class);
+    return family != null ? family : getDatabase().getDefaultFamily();
+  }
+
+  /** Returns the first options among the arguments, or else the defaults of {@code kind}. */
+  OptionValues getOptions(String kind) {
+    OptionValues options = findObject(OptionValues.class);
+    return options != null ? options : new OptionValues(kind);
+  }
+
+  /** Returns a copy of the bytes of the range with {@code rangeIndex}. */
+  byte[] getBytes(int rangeIndex) {
+    ByteBuffer range = sliceRange(rangeIndex);
+    byte[] bytes = new byte[range.remaining()];
+    range.get(bytes);
+    return bytes;
+  }
+
+  /**
+   * Fills a range with as much of {@code value} as fits. Returns its whole length, or -1 for null.
+   */
+  int putBytes(int rangeIndex, byte @Nullable [] value) {
+    if (value == null) {
+      return -1;
+    }
+    ByteBuffer range = sliceRange(rangeIndex);
+    range.put(value, 0, Math.min(value.length, range.remaining()));
+    return value.length;
+  }
+
+  long registerObject(Object object) {
+    return handles.registerObject(object);
+  }
+
+  /** Frees the receiver. */
+  void disposeObject() throws IOException {
+    Object object = handles.removeObject(getLong(0));
+    if (object instanceof TableWriter writer) {
+      writer.close();
+    } else if (object instanceof Transaction transaction) {
+      transaction.closeTransaction();
+    }
+  }
+
+  /** Returns the class of rocksdbjni with {@code simpleName}. */
+  Class<?> loadClass(String simpleName) {
+    try {
+      return owner.getClassLoader().loadClass(NativeMethodRewriter.PACKAGE_PREFIX + simpleName);
+    } catch (ClassNotFoundException exception) {
+      throw new UnsupportedFeatureException("a rocksdbjni without the class " + simpleName);
+    }
+  }
+
+  /**
+   * Calls a constructor of rocksdbjni, as its native code does. Later releases append parameters,
+   * so it is the longest one that takes a prefix of {@code values}.
+   */
+  Object createJavaObject(String simpleName, Object... values) {
+    Constructor<?> constructor =
+        Stream.of(loadClass(simpleName).getDeclaredConstructors())
+            .filter(candidate -> isApplicable(candidate, values))
+            .max(Comparator.comparingInt(Constructor::getParameterCount))
+            .orElseThrow(() -> new UnsupportedFeatureException("this release of " + simpleName));
+    try {
+      constructor.setAccessible(true);
+      return constructor.newInstance(Arrays.copyOf(values, constructor.getParameterCount()));
+    } catch (InvocationTargetException exception) {
+      // The constructor is the target's code, in which its node may be killed.
+      throw exception.getCause() instanceof Error error ? error : new AssertionError(exception);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot construct " + simpleName, exception);
+    }
+  }
+
+  private static boolean isApplicable(Constructor<?> constructor, Object[] values) {
+    List<Class<?>> types =
+        MethodType.methodType(void.class, constructor.getParameterTypes()).wrap().parameterList();
+    return types.size() <= values.length
+        && IntStream.range(0, types.size())
+            .allMatch(index -> types.get(index).isInstance(values[index]));
+  }
+
+  private ByteBuffer sliceRange(int rangeIndex) {
+    Signature.Range range = signature.ranges().get(rangeIndex);
+    int index = range.firstIndex();
+    ByteBuffer whole =
+        arguments[index] instanceof ByteBuffer buffer
+            ? buffer.duplicate().clear()
+            : ByteBuffer.wrap((byte[]) arguments[index]);
+    return switch (range.intCount()) {
+      case 0 -> whole;
+      case 1 -> whole.slice(0, (int) getLong(index + 1));
+      default -> whole.slice((int) getLong(index + 1), (int) getLong(index + 2));
+    };
+  }
+}

@@ -1,0 +1,98 @@
+package io.crashpoint.rocksdb.binding;
+
+import io.crashpoint.rocksdb.engine.DatabaseOptions;
+import io.crashpoint.rocksdb.engine.FamilyDescriptor;
+import io.crashpoint.rocksdb.engine.MergeFunction;
+import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The content of an options object. Names are keys of {@link OptionCatalog#toKey}. */
+final class OptionValues {
+  private final String kind;
+  private final Map<String, Object> valuesByKey = new HashMap<>();
+
+  /** {@code kind} is the class in {@code options.properties}. */
+  OptionValues(String kind) {
+    this.kind = kind;
+  }
+
+  void copyValues(OptionValues source) {
+    valuesByKey.putAll(source.valuesByKey);
+  }
+
+  /** Sets the option that {@code name} stands for, and returns this object. */
+  OptionValues setValue(String name, Object value) {
+    String key = OptionCatalog.toKey(name);
+    Object storedValue =
+        value instanceof Byte || value instanceof Integer
+            ? (Object) ((Number) value).longValue()
+            : value;
+    Map<String, OptionCatalog.Option> options = OptionCatalog.findOptions(kind);
+    if (options != null) {
+      OptionCatalog.Option option = options.get(key);
+      if (option == null) {
+        throw new UnsupportedFeatureException("the option " + kind + "." + name);
+      } else if (option.fixed() && !option.values().contains(storedValue)) {
+        throw new UnsupportedFeatureException(
+            "the option " + kind + "." + name + " with the value " + value);
+      }
+    }
+    valuesByKey.put(key, storedValue);
+    return this;
+  }
+
+  /** Returns the value or the default, or null if the option has neither. */
+  @Nullable Object findValue(String key) {
+    Object value = valuesByKey.get(key);
+    Map<String, OptionCatalog.Option> options = OptionCatalog.findOptions(kind);
+    if (value != null || options == null) {
+      return value;
+    }
+    OptionCatalog.Option option = options.get(key);
+    return option == null || option.values().isEmpty() ? null : option.values().get(0);
+  }
+
+  <T> T getValue(String key, Class<T> type) {
+    Object value = findValue(key);
+    if (!type.isInstance(value)) {
+      throw new UnsupportedFeatureException("reading the option " + kind + "." + key);
+    }
+    return type.cast(value);
+  }
+
+  boolean isEnabled(String key) {
+    return getValue(key, Boolean.class);
+  }
+
+  long getLong(String key) {
+    return getValue(key, Long.class);
+  }
+
+  DatabaseOptions createDatabaseOptions(DatabaseOptions.Access access) {
+    return new DatabaseOptions(
+        access,
+        isEnabled("createifmissing"),
+        isEnabled("createmissingcolumnfamilies"),
+        isEnabled("errorifexists"),
+        isEnabled("atomicflush"),
+        isEnabled("manualwalflush"),
+        isEnabled("avoidflushduringrecovery"),
+        isEnabled("avoidflushduringshutdown"),
+        findValue("filechecksumgenfactory") != null);
+  }
+
+  FamilyDescriptor createFamilyDescriptor(byte[] name) {
+    Object operator = findValue("mergeoperator");
+    return new FamilyDescriptor(
+        name.clone(),
+        operator instanceof String operatorName
+            ? MergeFunction.findByName(operatorName)
+            : (MergeFunction) Objects.requireNonNullElse(operator, MergeFunction.NONE),
+        getLong("writebuffersize"),
+        !isEnabled("disableautocompactions"),
+        (int) getLong("usefixedlengthprefixextractor"));
+  }
+}

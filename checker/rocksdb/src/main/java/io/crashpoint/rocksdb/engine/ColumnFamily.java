@@ -1,0 +1,98 @@
+package io.crashpoint.rocksdb.engine;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The table files and the memtable of one column family. */
+public final class ColumnFamily {
+  private final int id;
+  final List<Long> tableNumbers = new ArrayList<>();
+  final List<Mutation> memtable = new ArrayList<>();
+  private FamilyDescriptor descriptor;
+  private long memtableBytes;
+
+  /** Recovery skips this family's mutations in every WAL with a lower number. */
+  long firstWalNumber;
+
+  @Nullable Treap content;
+
+  /** The content of the table files alone. */
+  @Nullable Treap flushedContent;
+
+  ColumnFamily(int id, FamilyDescriptor descriptor) {
+    this.id = id;
+    this.descriptor = descriptor;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public FamilyDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public long getMemtableBytes() {
+    return memtableBytes;
+  }
+
+  public int getMemtableEntryCount() {
+    return memtable.size();
+  }
+
+  void setDescriptor(FamilyDescriptor descriptor) {
+    this.descriptor = descriptor;
+  }
+
+  /** Ignores an empty or inverted range, as RocksDB does. */
+  void addToMemtable(Mutation mutation) {
+    if (mutation.kind() != Mutation.Kind.DELETE_RANGE
+        || Arrays.compareUnsigned(mutation.key(), mutation.value()) < 0) {
+      content = applyMutation(content, mutation);
+      memtable.add(mutation);
+      memtableBytes += mutation.countBytes();
+    }
+  }
+
+  /** Adds the {@code mutations} of a table file that does not overlap the memtable. */
+  void loadTable(List<Mutation> mutations) {
+    for (Mutation mutation : mutations) {
+      flushedContent = applyMutation(flushedContent, mutation);
+      content = memtable.isEmpty() ? flushedContent : applyMutation(content, mutation);
+    }
+  }
+
+  void clearMemtable() {
+    flushedContent = content;
+    memtable.clear();
+    memtableBytes = 0;
+  }
+
+  /** Both {@code firstKey} and {@code lastKey} are inclusive. */
+  boolean overlapsMemtable(byte[] firstKey, byte[] lastKey) {
+    return memtable.stream()
+        .anyMatch(
+            mutation ->
+                Arrays.compareUnsigned(mutation.key(), lastKey) <= 0
+                    && (mutation.kind() == Mutation.Kind.DELETE_RANGE
+                        ? Arrays.compareUnsigned(mutation.value(), firstKey) > 0
+                        : Arrays.compareUnsigned(mutation.key(), firstKey) >= 0));
+  }
+
+  @Nullable Treap applyMutation(@Nullable Treap root, Mutation mutation) {
+    byte[] key = mutation.key();
+    return switch (mutation.kind()) {
+      case PUT -> Treap.putEntry(root, key, mutation.value());
+      case DELETE, SINGLE_DELETE ->
+          Treap.removeRange(root, key, Arrays.copyOf(key, key.length + 1));
+      case DELETE_RANGE -> Treap.removeRange(root, key, mutation.value());
+      case MERGE ->
+          Treap.putEntry(
+              root,
+              key,
+              descriptor.mergeFunction().mergeValues(Treap.findValue(root, key), mutation.value()));
+    };
+  }
+}

@@ -1,0 +1,82 @@
+package io.crashpoint.rocksdb.engine;
+
+import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An iterator over one column family. */
+public final class Cursor {
+  /**
+   * The keys that a cursor visits.
+   *
+   * @param lowerBound inclusive, or null
+   * @param upperBound exclusive, or null
+   * @param prefixLength with {@code prefix_same_as_start}, the length of the prefix; otherwise 0
+   */
+  public record Range(
+      byte @Nullable [] lowerBound, byte @Nullable [] upperBound, int prefixLength) {}
+
+  private final Database database;
+  private final Supplier<@Nullable Treap> content;
+  private final Range range;
+  private @Nullable Treap entry;
+  private byte[] prefix = {};
+
+  public Cursor(Database database, Supplier<@Nullable Treap> content, Range range) {
+    this.database = database;
+    this.content = content;
+    this.range = range;
+  }
+
+  public boolean isValid() {
+    database.requireOpen();
+    return entry != null;
+  }
+
+  /**
+   * Moves to {@code key} or beyond it in {@code direction}, which is 1 or -1; null is the start.
+   */
+  public void seekEntry(byte @Nullable [] key, int direction) {
+    database.requireOpen();
+    byte[] bound = direction > 0 ? range.lowerBound : range.upperBound;
+    boolean outside =
+        bound != null && (key == null || direction * Arrays.compareUnsigned(key, bound) <= 0);
+    entry =
+        Treap.findNearest(
+            content.get(), outside ? bound : key, direction, !outside || direction > 0);
+    if (entry != null) {
+      prefix = extractPrefix(key == null ? entry.key() : key);
+    }
+    checkRange();
+  }
+
+  public void advanceEntry(int direction) {
+    entry = Treap.findNearest(content.get(), getEntry().key(), direction, false);
+    checkRange();
+  }
+
+  public Treap getEntry() {
+    database.requireOpen();
+    if (entry == null) {
+      // The real engine's result is undefined, but it need not crash.
+      throw new UnsupportedFeatureException("the use of an iterator that is not valid");
+    }
+    return entry;
+  }
+
+  private void checkRange() {
+    if (entry != null && !isInRange(entry.key())) {
+      entry = null;
+    }
+  }
+
+  private boolean isInRange(byte[] key) {
+    return (range.lowerBound == null || Arrays.compareUnsigned(key, range.lowerBound) >= 0)
+        && (range.upperBound == null || Arrays.compareUnsigned(key, range.upperBound) < 0)
+        && Arrays.equals(prefix, extractPrefix(key));
+  }
+
+  private byte[] extractPrefix(byte[] key) {
+    return Arrays.copyOf(key, Math.min(key.length, range.prefixLength));
+  }
+}

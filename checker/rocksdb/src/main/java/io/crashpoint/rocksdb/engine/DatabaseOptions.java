@@ -1,0 +1,24 @@
+package io.crashpoint.rocksdb.engine;
+
+/** The options of a database that change its results or its durability. */
+public record DatabaseOptions(
+    Access access,
+    boolean createIfMissing,
+    boolean createMissingFamilies,
+    boolean errorIfExists,
+    boolean atomicFlush,
+    boolean manualWalFlush,
+    boolean avoidFlushDuringRecovery,
+    boolean avoidFlushDuringShutdown,
+    boolean fileChecksums) {
+  /** The way in which a database is opened. */
+  public enum Access {
+    READ_ONLY,
+    READ_WRITE,
+    TRANSACTIONAL
+  }
+
+  boolean isReadOnly() {
+    return access == Access.READ_ONLY;
+  }
+}

@@ -1,0 +1,126 @@
+package io.crashpoint.rocksdb.engine;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The column families and their files. Each record of a manifest file holds all of it. */
+final class Manifest {
+  static final String CURRENT_NAME = "CURRENT";
+  private static final Pattern NUMBERED_NAME =
+      Pattern.compile("MANIFEST-(\\d{1,18})|(\\d{1,18})\\.(?:log|sst|dbtmp)");
+
+  private final NavigableMap<Integer, ColumnFamily> familiesById = new TreeMap<>();
+  long lastSequence;
+  private long lastFileNumber;
+  private int nextFamilyId;
+
+  /** Loads the state from the manifest that CURRENT names. */
+  void readCurrent(Path directory) throws IOException {
+    String current = new String(RecordFiles.readFile(directory.resolve(CURRENT_NAME)), US_ASCII);
+    if (!current.endsWith("\n") || parseFileNumber(current.strip()) < 0) {
+      throw new StatusException(
+          StatusException.Code.CORRUPTION, "CURRENT in " + directory + " names no manifest");
+    }
+    List<byte[]> records = RecordFiles.readRecords(directory.resolve(current.strip())).records();
+    if (records.isEmpty()) {
+      throw new StatusException(
+          StatusException.Code.CORRUPTION, "the manifest in " + directory + " has no record");
+    }
+    ByteBuffer input = ByteBuffer.wrap(records.get(records.size() - 1));
+    lastFileNumber = input.getLong();
+    lastSequence = input.getLong();
+    nextFamilyId = input.getInt();
+    while (input.hasRemaining()) {
+      int id = input.getInt();
+      byte[] name = new byte[input.getInt()];
+      input.get(name);
+      ColumnFamily family = new ColumnFamily(id, FamilyDescriptor.createDefault(name));
+      family.firstWalNumber = input.getLong();
+      for (int count = input.getInt(); count > 0; count--) {
+        family.tableNumbers.add(input.getLong());
+      }
+      familiesById.put(family.getId(), family);
+    }
+  }
+
+  byte[] encodeRecord() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream output = new DataOutputStream(bytes);
+    output.writeLong(lastFileNumber);
+    output.writeLong(lastSequence);
+    output.writeInt(nextFamilyId);
+    for (ColumnFamily family : familiesById.values()) {
+      output.writeInt(family.getId());
+      output.writeInt(family.getDescriptor().name().length);
+      output.write(family.getDescriptor().name());
+      output.writeLong(family.firstWalNumber);
+      output.writeInt(family.tableNumbers.size());
+      for (long number : family.tableNumbers) {
+        output.writeLong(number);
+      }
+    }
+    return RecordFiles.encodeRecord(bytes.toByteArray());
+  }
+
+  long allocateFileNumber() {
+    return ++lastFileNumber;
+  }
+
+  /** Keeps {@code number}, which a crash may have left in a file's name, from being allocated. */
+  void reserveFileNumber(long number) {
+    lastFileNumber = Math.max(lastFileNumber, number);
+  }
+
+  long findFirstLiveWal() {
+    return listFamilies().stream().mapToLong(family -> family.firstWalNumber).min().orElse(0);
+  }
+
+  Collection<ColumnFamily> listFamilies() {
+    return familiesById.values();
+  }
+
+  ColumnFamily addFamily(FamilyDescriptor descriptor) {
+    ColumnFamily family = new ColumnFamily(nextFamilyId++, descriptor);
+    familiesById.put(family.getId(), family);
+    return family;
+  }
+
+  void removeFamily(ColumnFamily family) {
+    familiesById.remove(family.getId());
+  }
+
+  @Nullable ColumnFamily findFamily(int id) {
+    return familiesById.get(id);
+  }
+
+  @Nullable ColumnFamily findFamily(byte[] name) {
+    return familiesById.values().stream()
+        .filter(family -> Arrays.equals(family.getDescriptor().name(), name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  static String formatFileNumber(long number) {
+    String digits = Long.toString(number);
+    return "0".repeat(Math.max(0, 6 - digits.length())) + digits;
+  }
+
+  /** Returns -1 if {@code name} is not that of a numbered file of a database. */
+  static long parseFileNumber(String name) {
+    Matcher matcher = NUMBERED_NAME.matcher(name);
+    return matcher.matches() ? Long.parseLong(matcher.group(matcher.start(1) < 0 ? 2 : 1)) : -1;
+  }
+}

@@ -1,0 +1,39 @@
+package io.crashpoint.rocksdb;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.rocksdb.engine.InvalidAccessException;
+import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the emulation cannot judge is never ignored. */
+class RefusalTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "method, the native method TtlDB.open",
+    "unknown option, the option Options.setDbPaths",
+    "fixed option, the option Options.setWalRecoveryMode with the value 3",
+    "option string, the option Options.prefix_extractor",
+    "property, the property rocksdb.num-snapshots"
+  })
+  void namesTheUnsupportedFeature(String feature, String expectedMessage) {
+    assertThatThrownBy(
+            () -> Engine.EMULATED.runProgram(directory, "RefusedProgram", "useFeature", feature))
+        .isInstanceOf(UnsupportedFeatureException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"closed options", "iterator of closed database", "released snapshot"})
+  void reportsAnAccessToFreedMemory(String feature) {
+    assertThatThrownBy(
+            () -> Engine.EMULATED.runProgram(directory, "RefusedProgram", "useFeature", feature))
+        .isInstanceOf(InvalidAccessException.class);
+  }
+}

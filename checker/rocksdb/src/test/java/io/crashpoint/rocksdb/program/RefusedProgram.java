@@ -1,0 +1,49 @@
+package io.crashpoint.rocksdb.program;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.DbPath;
+import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.TtlDB;
+import org.rocksdb.WALRecoveryMode;
+import org.rocksdb.WriteOptions;
+
+/** Calls that only the emulation may run: the real engine would accept them, or crash. */
+public final class RefusedProgram {
+  private RefusedProgram() {}
+
+  public static List<String> useFeature(Path root, String feature) throws Exception {
+    Options options = new Options().setCreateIfMissing(true);
+    RocksDB database = RocksDB.open(options, root.toString());
+    byte[] key = {1};
+    switch (feature) {
+      case "method" -> TtlDB.open(options, root.resolve("ttl").toString());
+      case "unknown option" -> options.setDbPaths(List.of(new DbPath(root, 1)));
+      case "fixed option" -> options.setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords);
+      case "option string" ->
+          ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
+              ApiProgram.createProperties("prefix_extractor", "fixed:4"));
+      case "property" -> database.getProperty("rocksdb.num-snapshots");
+      case "closed options" -> {
+        WriteOptions writeOptions = new WriteOptions();
+        writeOptions.close();
+        database.put(writeOptions, key, key);
+      }
+      case "iterator of closed database" -> {
+        RocksIterator iterator = database.newIterator();
+        database.close();
+        iterator.seekToFirst();
+      }
+      default -> {
+        ReadOptions readOptions = new ReadOptions().setSnapshot(database.getSnapshot());
+        database.releaseSnapshot(readOptions.snapshot());
+        database.get(readOptions, key);
+      }
+    }
+    return List.of();
+  }
+}
