@@ -15,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-disk</artifactId>
+      <artifactId>crashpoint-rocksdb</artifactId>
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>

@@ -12,4 +12,4 @@ steps:
   - heal: A
   - wait: 3s
 addressed_faults:
-  - {node: A, incarnation: 1, phase: follower, role: delete-range, call: data-sync, occurrence: 1, kind: process-kill}
+  - {node: A, incarnation: 1, phase: follower, role: log/N.log, call: data-sync, occurrence: 2, kind: process-kill}

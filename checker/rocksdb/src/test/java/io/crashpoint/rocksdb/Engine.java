@@ -37,7 +37,7 @@ public final class Engine extends URLClassLoader {
 
   public static Object callNative(Class<?> owner, String method, Object[] arguments)
       throws Exception {
-    return NativeMethods.callNative(new TestHost(null), HANDLES, owner, method, arguments);
+    return NativeMethods.callNative(new TestHost(), HANDLES, owner, method, arguments);
   }
 
   public static boolean isEmulated(Class<?> type) {

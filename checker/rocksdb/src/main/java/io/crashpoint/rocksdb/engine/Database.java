@@ -1,5 +1,7 @@
 package io.crashpoint.rocksdb.engine;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * does on a background thread runs at the end of a write.
  */
 public final class Database {
-  /** No run fills a memtable, so each open draws a mean number of writes between early flushes. */
-  private static final int[] EARLY_FLUSH_INTERVALS = {0, 8, 32, 128};
+  /** No run fills a memtable, so one write in this many starts a flush. */
+  private static final int EARLY_FLUSH_INTERVAL = 32;
 
   /** The mean number of writes before a flush that nobody waits for. */
   private static final int DEFERRED_FLUSH_INTERVAL = 4;
@@ -31,7 +33,6 @@ public final class Database {
   private final DatabaseOptions options;
   private final DatabaseFiles files;
   private final Manifest manifest;
-  private final int earlyFlushInterval;
   private final Set<ColumnFamily> deferredFamilies = new LinkedHashSet<>();
   private final List<Transaction> transactions = new ArrayList<>();
   private @Nullable IOException backgroundError;
@@ -44,7 +45,6 @@ public final class Database {
       throws IOException {
     this.host = host;
     this.options = options;
-    earlyFlushInterval = EARLY_FLUSH_INTERVALS[host.drawInteger(EARLY_FLUSH_INTERVALS.length)];
     files = new DatabaseRecovery(directory, options, descriptors).recoverFiles();
     manifest = files.getManifest();
   }
@@ -328,14 +328,22 @@ public final class Database {
     transactions.forEach(transaction -> transaction.recordWrite(mutation));
   }
 
-  /** A failure fails only later writes, because RocksDB runs these flushes in the background. */
+  /**
+   * A failure fails only later writes, because RocksDB runs these flushes in the background. They
+   * depend on the write's content alone, so a recovery makes the same calls in a probe and in a
+   * run.
+   */
   private void runBackgroundFlushes(List<Mutation> mutations) {
+    HashStream64 stream = Hashing.komihash5_0().hashStream();
+    mutations.forEach(
+        mutation -> stream.putByteArray(mutation.key()).putByteArray(mutation.value()));
+    long hash = stream.getAsLong();
     int earlyIndex =
-        earlyFlushInterval > 0 && !mutations.isEmpty() && host.drawInteger(earlyFlushInterval) == 0
-            ? host.drawInteger(mutations.size())
+        !mutations.isEmpty() && host.selectWrite(hash, EARLY_FLUSH_INTERVAL)
+            ? Math.floorMod(hash, mutations.size())
             : -1;
     try {
-      if (!deferredFamilies.isEmpty() && host.drawInteger(DEFERRED_FLUSH_INTERVAL) == 0) {
+      if (!deferredFamilies.isEmpty() && host.selectWrite(hash + 1, DEFERRED_FLUSH_INTERVAL)) {
         finishDeferredFlush();
       }
       for (int index = 0; index < mutations.size(); index++) {

@@ -13,8 +13,8 @@ public interface EngineHost {
 
   Path resolvePath(String name);
 
-  /** Returns a value below {@code bound}. A host that always returns 0 gets no early flush. */
-  int drawInteger(int bound);
+  /** Returns whether background work follows a write: true for one in {@code interval} hashes. */
+  boolean selectWrite(long contentHash, int interval);
 
   /** Runs {@code operation} while holding the reentrant {@code monitor}, also during a sync. */
   void runLocked(Object monitor, Operation operation) throws IOException;

@@ -1,0 +1,184 @@
+package io.crashpoint.rocksdb.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.rocksdb.TestHost;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What no test of the real engine reaches: faults inside a call, and the timing of flushes. */
+class DatabaseFaultTest {
+  private static final int WRITE_COUNT = 24;
+  private static final byte[] KEY = {1};
+  private static final List<FamilyDescriptor> FAMILIES =
+      Stream.of(FamilyDescriptor.getDefaultName(), new byte[] {'b'})
+          .map(
+              name ->
+                  new FamilyDescriptor(
+                      name, MergeFunction.createAppender(new byte[0]), 1 << 20, true, 0))
+          .toList();
+
+  /** Flushes after about one write in three. */
+  private static final EngineHost FLUSHING_HOST =
+      new TestHost() {
+        @Override
+        public boolean selectWrite(long contentHash, int interval) {
+          return contentHash % 3 == 0;
+        }
+      };
+
+  private record CrashPoint(DiskState state, int syncedCount) {}
+
+  private CallInterceptor interceptor = CallInterceptor.NONE;
+  private final SimulatedDisk disk =
+      new SimulatedDisk(DiskImage.EMPTY, call -> interceptor.beforeCall(call));
+  private int syncedCount;
+
+  @ParameterizedTest
+  @CsvSource({"LINUX, false", "LINUX, true", "PORTABLE, false", "PORTABLE, true"})
+  void aCrashAtAnyCallKeepsAPrefixWithEverySyncedWrite(DiskModel model, boolean atomicFlush)
+      throws IOException {
+    RecordFiles.createDirectory(disk.getRoot().resolve("database"));
+    RecordFiles.syncDirectory(disk.getRoot());
+    List<CrashPoint> crashPoints = new ArrayList<>();
+    interceptor =
+        call -> {
+          crashPoints.add(new CrashPoint(disk.captureState(), syncedCount));
+          return null;
+        };
+    Database database = openDatabase(FLUSHING_HOST, disk, atomicFlush);
+    for (int count = 1; count <= WRITE_COUNT; count++) {
+      boolean shouldSync = count % 4 == 0;
+      appendByte(database, count, true, shouldSync);
+      syncedCount = shouldSync ? count : syncedCount;
+      if (count == WRITE_COUNT / 2) {
+        database.closeDatabase();
+        database = openDatabase(FLUSHING_HOST, disk, atomicFlush);
+      }
+    }
+
+    assertThat(crashPoints).hasSizeGreaterThan(4 * WRITE_COUNT);
+    for (CrashPoint point : crashPoints) {
+      for (Loss loss : point.state.listLosses(model)) {
+        List<byte[]> values = recoverValues(point.state.createImage(model, loss));
+        assertThat(values.get(0))
+            .as("after %s", point.state.describeLoss(model, loss))
+            .isEqualTo(createSequence(values.get(0).length))
+            .isEqualTo(values.get(1))
+            .hasSizeGreaterThanOrEqualTo(point.syncedCount);
+      }
+    }
+  }
+
+  @Test
+  void anIoErrorFailsAllLaterWrites() throws IOException {
+    Database database = openDatabase(new TestHost(), disk, false);
+    interceptor = call -> IoFault.EIO;
+    assertThatThrownBy(() -> appendByte(database, 1, true, true)).isInstanceOf(IOException.class);
+    interceptor = CallInterceptor.NONE;
+
+    assertThatThrownBy(() -> appendByte(database, 1, true, true))
+        .hasMessageContaining("Input/output error");
+  }
+
+  @Test
+  void writesResumeAfterAFullDiskAtAnyCall() throws IOException {
+    int failureCount = 0;
+    for (int failedCall = 1; failedCall < 60; failedCall++) {
+      int[] remainingCallCount = {Integer.MAX_VALUE};
+      SimulatedDisk fullDisk =
+          new SimulatedDisk(
+              DiskImage.EMPTY, call -> --remainingCallCount[0] == 0 ? IoFault.ENOSPC : null);
+      Database database = openDatabase(FLUSHING_HOST, fullDisk, false);
+      RecordFiles.syncDirectory(fullDisk.getRoot());
+      remainingCallCount[0] = failedCall;
+      for (int count = 1; count <= WRITE_COUNT; count++) {
+        try {
+          appendByte(database, count, true, true);
+        } catch (IOException exception) {
+          failureCount++;
+          appendByte(database, count, true, true);
+        }
+      }
+
+      assertThat(recoverValues(fullDisk.captureState().createImage(DiskModel.PORTABLE, Loss.ALL)))
+          .as("with ENOSPC at call %s", failedCall)
+          .containsExactly(createSequence(WRITE_COUNT), createSequence(WRITE_COUNT));
+    }
+    assertThat(failureCount).isPositive();
+  }
+
+  @Test
+  void aFlushThatNobodyWaitsForIsNotDurableAtOnce() throws IOException {
+    Database database = openDatabase(new TestHost(), disk, true);
+    appendByte(database, 1, false, false);
+
+    database.deferFlush(database.listFamilies());
+    assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
+        .isEmpty();
+
+    database.waitForBackgroundWork();
+    assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
+        .containsExactly(1);
+  }
+
+  private static Database openDatabase(EngineHost host, SimulatedDisk disk, boolean atomicFlush)
+      throws IOException {
+    DatabaseOptions options =
+        new DatabaseOptions(
+            DatabaseOptions.Access.READ_WRITE,
+            true,
+            true,
+            false,
+            atomicFlush,
+            false,
+            false,
+            false,
+            false);
+    return new Database(host, disk.getRoot().resolve("database"), options, FAMILIES);
+  }
+
+  /** Appends to one value in each family, so that a lost or repeated write shows. */
+  private static void appendByte(Database database, int value, boolean usesWal, boolean shouldSync)
+      throws IOException {
+    database.writeBatch(
+        Stream.of(0, 1)
+            .map(id -> new Mutation(Mutation.Kind.MERGE, id, KEY, new byte[] {(byte) value}))
+            .toList(),
+        usesWal,
+        shouldSync);
+  }
+
+  private static List<byte[]> recoverValues(DiskImage image) throws IOException {
+    Database database =
+        openDatabase(new TestHost(), new SimulatedDisk(image, CallInterceptor.NONE), false);
+    return database.listFamilies().stream()
+        .map(
+            family ->
+                Objects.requireNonNullElse(
+                    Treap.findValue(database.getContent(family, false), KEY), new byte[0]))
+        .toList();
+  }
+
+  private static byte[] createSequence(int length) {
+    byte[] bytes = new byte[length];
+    for (int index = 0; index < length; index++) {
+      bytes[index] = (byte) (index + 1);
+    }
+    return bytes;
+  }
+}
