@@ -113,11 +113,11 @@ class DatabaseFaultTest {
           failureCount++;
           appendByte(database, count, true, true);
         }
-      }
 
-      assertThat(recoverValues(fullDisk.captureState().createImage(DiskModel.PORTABLE, Loss.ALL)))
-          .as("with ENOSPC at call %s", failedCall)
-          .containsExactly(createSequence(WRITE_COUNT), createSequence(WRITE_COUNT));
+        assertThat(recoverValues(fullDisk.captureState().createImage(DiskModel.PORTABLE, Loss.ALL)))
+            .as("with ENOSPC at call %s", failedCall)
+            .containsExactly(createSequence(count), createSequence(count));
+      }
     }
     assertThat(failureCount).isPositive();
   }
