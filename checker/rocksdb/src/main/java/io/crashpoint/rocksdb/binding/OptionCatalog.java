@@ -48,7 +48,7 @@ final class OptionCatalog {
           integer.group(2).isEmpty()
               ? 0
               : " KMGT".indexOf(integer.group(2).toUpperCase(Locale.ROOT));
-      return Long.parseLong(integer.group(1)) << 10 * unitIndex;
+      return Long.parseLong(integer.group(1)) << (10 * unitIndex);
     } else if (text.matches("true|false")) {
       return Boolean.valueOf(text);
     } else if (text.matches("-?\\d+\\.\\d+")) {
