@@ -25,3 +25,17 @@ gap, the rule still relies on the format's promise that no other call has a refu
 
 One sibling: a fault's address compares file roles by a 16-bit hash. Among 20 roles, 190 / 65,536 = 0.3% of libraries have a collision, and there a
 fault chosen at one call would replay at another. Roles with one hash now share their call counters, so an address stays unique.
+
+## What a collision can hide
+
+No hash collision can report a correct library, but one can hide a wrong value. The last column assumes 10^10 runs.
+
+| Hash | Bits | Effect of a collision | Expected |
+|---|---|---|---|
+| A command: its length and CRC-32C | 32 at equal length | A wrong command at one index goes unnoticed in that run | 1 in 4 x 10^9 wrong commands: 2 runs, if all runs had the bug |
+| | | None on refusals: an applied command is wrong only if every call with its hash was refused | |
+| A state machine's digest; a snapshot's padding | 64 | A wrong state goes unnoticed in that run | 5 x 10^-10 runs |
+| A snapshot's header: CRC-32C | 32 | A damaged header goes unnoticed in that run | 2 runs, if all runs had the bug |
+| A file's role, in a fault's address | 16 | None: such roles number their calls together | |
+| A disk's fingerprint | 64 | A probe is skipped. Only a real run reports a violation | 10^-7 probes |
+| A trace's digest | 64 | A replay that differs counts as equal | 5 x 10^-10 runs |

@@ -1,6 +1,9 @@
 package io.crashpoint.cli;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -90,6 +93,21 @@ class ArchitectureIT {
                 "io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec|Backups|NodeDirectories)"),
             nameMatching(
                 ".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.\\w+)"))
+        .check(classes);
+  }
+
+  /** A request that bypassed that class would make its rule report a removal as unrequested. */
+  @Test
+  void onlyMembershipRequestsAsksForARemoval() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.crashpoint.simulator..")
+        .and()
+        .doNotHaveSimpleName("MembershipRequests")
+        .should()
+        .callMethodWhere(
+            target(nameMatching("changeVoters|removeLearner"))
+                .and(target(owner(resideInAPackage("io.crashpoint.target..")))))
         .check(classes);
   }
 

@@ -1,13 +1,13 @@
 package io.crashpoint.cli;
 
 import static io.crashpoint.cli.ExpectedFailure.expectFailure;
+import static io.crashpoint.cli.ScriptRuns.loadBuild;
+import static io.crashpoint.cli.ScriptRuns.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
@@ -16,11 +16,6 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.liveness.ResourceHistory;
-import io.crashpoint.simulator.node.FailureCause;
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.target.LogRetention;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,36 +36,12 @@ class MissedBugsIT {
   static Stream<Case> listCases() {
     return Stream.of(
         new Case(
-            "dropped-learner-passes",
-            "reported-5/voter-removal-drops-learners",
-            "cluster: {voters: 4}, steps: [{elect: A}, {change_learners: E}, {change_voters: [A, B, C]}, {write: 3}]"),
-        new Case(
-            "snapshots-leaked-by-installs-pass",
-            "reported-5/install-never-deletes-older-snapshots",
-            """
-            snapshot: {interval: 0},
-            steps: [{elect: A}, start_cycle, {isolate: B}, {write: 9}, {snapshot: [A, C]}, {heal: B},
-              {catch_up: B}, {repeat_cycle: {count: 128, compact: false}}]
-            """),
-        new Case(
             "early-promotion-excuses-stall",
             "reported-5/voter-promoted-before-catch-up",
             """
             steps: [{elect: A}, {write: 3}, {isolate: C}, {isolate: D},
               {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}, {settle_majority: [C, D]}]
-            """),
-        new Case(
-            "early-snapshot-acknowledgement-still-passes",
-            "kinds/snapshot-request-acknowledged-early",
-            """
-            scenario_seed: 1,
-            steps: [{elect: A}, {write: 3}, {catch_up: B}, {wait: 1s}, {crash: {nodes: B, at_call: 1}},
-              {snapshot: {nodes: B, wait: false}}, {wait: 1s}]
-            """),
-        new Case(
-            "planted-bugs-survive",
-            "kinds/stop-leaves-files-open",
-            "steps: [{elect: A}, {write: 3}, {stop: B}]"));
+            """));
   }
 
   @ParameterizedTest
@@ -99,7 +70,7 @@ class MissedBugsIT {
         runScript(script, Launcher.buildMutant("kinds/snapshot-request-acknowledged-early"));
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
-    assertThat(outcome.violation().message()).contains("but it had reported index");
+    assertThat(outcome.violation().message()).contains("a snapshot request had acknowledged");
   }
 
   @Test
@@ -213,18 +184,6 @@ class MissedBugsIT {
   }
 
   @Test
-  void reportsLeakOfOneFileInTwoRepetitions() {
-    ResourceHistory history = new ResourceHistory(100);
-    for (int index = 0; index < Step.RepeatCycle.LEAK_REPETITION_COUNT; index++) {
-      history.addSample(new ResourceUsage(index / 2, 0, 0), index, index);
-    }
-
-    FailureCause growth = history.findGrowth(new LogRetention(0, 100, false), true, 0);
-
-    expectFailure("small-leaks-pass", "not to be null", () -> assertThat(growth).isNotNull());
-  }
-
-  @Test
   void defaultCampaignShortensReadsOfSofaJraft() {
     assertThat(generateScenarios("sofajraft"))
         .extracting(scenario -> scenario.settings().getValue(EnvironmentSettings.SHORT_READS))
@@ -262,17 +221,5 @@ class MissedBugsIT {
           .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
           .toList();
     }
-  }
-
-  private static RunOutcome runScript(String script, Path... libraryJars) {
-    try (Build build = loadBuild("raft", libraryJars)) {
-      Scenario scenario =
-          build.createScenario(ConfigReader.parse("script.yaml", "{" + script + "}"));
-      return Simulation.runScenario(build.target(), scenario, RunListener.NONE);
-    }
-  }
-
-  private static Build loadBuild(String target, Path... libraryJars) {
-    return Build.loadBuild(TargetBundle.locate(Main.getHome(), target, List.of(libraryJars)));
   }
 }

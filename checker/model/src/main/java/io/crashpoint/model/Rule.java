@@ -35,6 +35,9 @@ public enum Rule {
       Severity.INCONSISTENCY, "A snapshot holds exactly the saved state at its index."),
   WRONG_SNAPSHOT_VOTERS(
       Severity.INCONSISTENCY, "A snapshot holds the configuration in force at its index."),
+  ACKNOWLEDGED_SNAPSHOT_LOST(
+      Severity.INCONSISTENCY,
+      "A restarted node has a snapshot through the index that a snapshot request acknowledged."),
   LOG_MISMATCH(
       Severity.INCONSISTENCY,
       "A log is contiguous, and an index and a term identify one entry and all entries before it."),
@@ -69,6 +72,9 @@ public enum Rule {
   ACTIVE_BEFORE_RECOVERY(
       Severity.UNSAFE_PROTOCOL,
       "Until recovery finishes, a node refuses to vote, campaign, acknowledge or serve."),
+  ACTIVE_AFTER_STOP(
+      Severity.UNSAFE_PROTOCOL,
+      "After its stop has completed, a node neither writes, sends nor calls its state machine."),
   CANNOT_RESTART(
       Severity.UNAVAILABILITY, "A node restarts from every disk state that a crash can leave."),
   NODE_FAILED(
@@ -77,9 +83,10 @@ public enum Rule {
   NO_PROGRESS(
       Severity.UNAVAILABILITY,
       "After faults stop, the cluster commits and every member catches up."),
-  RESOURCE_LEAK(
+  UNREQUESTED_REMOVAL(
       Severity.UNAVAILABILITY,
-      "A node's files, bytes and descriptors stay bounded as a fault cycle repeats.");
+      "A voter or a learner loses its role only by a request for that change."),
+  RESOURCE_LEAK(Severity.UNAVAILABILITY, "A node's files, bytes and descriptors stay bounded.");
 
   private final Severity severity;
   private final String promise;

@@ -6,7 +6,6 @@ import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Event;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -74,10 +73,7 @@ class RuleTest {
   /** A sub-case that a correct library cannot cover would always be reported as not covered. */
   @Test
   void legalTracesReachThePreconditionOfEveryTestedSubCase() {
-    TraceValidator recovering = createValidator();
-    recovering.accept(0, 1, 0, new Event.Started(Event.DiskOrigin.RETAINED));
-    recovering.accept(0, 1, 1, new Event.ClientCalled(1, 0));
-    Set<Precondition> reached = EnumSet.copyOf(recovering.getPreconditions());
+    Set<Precondition> reached = EnumSet.noneOf(Precondition.class);
     listCases()
         .forEach(
             testCase ->

@@ -186,6 +186,12 @@ final class StateCases {
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
             bad -> createSavedWrite().crashNode(B).startNode(B).recoverNode(B, bad ? 1 : 2)),
+        RuleCase.omitStep(
+            Rule.ACKNOWLEDGED_SNAPSHOT_LOST,
+            "snapshot-behind-acknowledgement",
+            Scenarios::createSavedWrite,
+            script -> script.saveSnapshot(A),
+            script -> script.emitEvent(A, new Event.SnapshotAcknowledged(2)).restartNode(A)),
         new RuleCase(
             Rule.DURABLE_ENTRY_LOST,
             "durable-entries-missing",
@@ -391,6 +397,19 @@ final class StateCases {
             "diverged",
             Script::createCluster,
             script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.DIVERGED, "", true))),
+        addStep(
+            Rule.UNREQUESTED_REMOVAL,
+            "removed-member",
+            Script::createCluster,
+            script ->
+                script.emitEvent(B, new Event.Failed(Event.FailureKind.REMOVED_MEMBER, "", true))),
+        addStep(
+            Rule.ACTIVE_AFTER_STOP,
+            "active-after-stop",
+            Script::createCluster,
+            script ->
+                script.emitEvent(
+                    B, new Event.Failed(Event.FailureKind.ACTIVE_AFTER_STOP, "", true))),
         addStep(
             Rule.RESOURCE_LEAK,
             "leaked",

@@ -105,5 +105,31 @@ public enum Capability {
    * restarts or the leader changes. A library that counts the interval from each start does not
    * have this.
    */
-  BOUNDED_LOG
+  BOUNDED_LOG,
+
+  /**
+   * A voter change keeps the learners that it does not name, and a request to add a voter as a
+   * learner leaves it a voter.
+   */
+  KEEPS_MEMBERS,
+
+  /**
+   * The adapter reports {@link io.crashpoint.trace.Event.SnapshotAcknowledged} for each snapshot
+   * request that succeeds.
+   */
+  DURABLE_SNAPSHOT_REQUESTS,
+
+  /**
+   * The adapter calls {@link OperationCallback#onRefusal} where the library rules out an effect.
+   */
+  DEFINITE_REFUSALS,
+
+  /** When a clean stop completes, the library has closed all of its files. */
+  STOP_CLOSES_FILES,
+
+  /**
+   * Once a clean stop has completed, the library changes no file, sends no message and does not
+   * call the state machine, although its process runs on and may still call it.
+   */
+  STOP_ENDS_WORK
 }

@@ -59,6 +59,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public List<FileLimit> getFileLimits(NodeSettings settings) {
+    return delegate.getFileLimits(settings);
+  }
+
+  @Override
   public SizeLimits getSizeLimits() {
     return delegate.getSizeLimits();
   }

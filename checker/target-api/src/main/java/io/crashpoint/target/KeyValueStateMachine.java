@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state machine that the harness gives every library. It reports each apply, snapshot and
- * restore as a fact, and never throws on wrong input: the model judges it. Each report precedes its
- * change, so a failure that the recorder injects has no effect.
+ * restore as a fact, and never throws on wrong input: the model judges it. A call at which the
+ * harness injects a failure has no effect.
  *
  * <p>With a {@link io.crashpoint.target.workload.Workload}, it passes each command to the
  * workload's state and carries that state in its snapshots, so every adapter runs every workload.
@@ -25,18 +25,27 @@ public final class KeyValueStateMachine {
 
   private final long snapshotBytes;
   private final Consumer<Event> recorder;
+  private final Consumer<StateMachineCall> callListener;
   private final @Nullable AttachedState workload;
   private Map<String, byte[]> values = new LinkedHashMap<>();
   private StateDigest digest = StateDigest.EMPTY;
 
   /** Creates an empty state machine whose snapshots are padded to {@code snapshotBytes}. */
   public KeyValueStateMachine(long snapshotBytes, Consumer<Event> recorder) {
-    this(snapshotBytes, recorder, null);
+    this(snapshotBytes, recorder, null, call -> {});
   }
 
-  /** Creates an empty state machine that also drives {@code workload}, unless that is null. */
+  /**
+   * Creates an empty state machine that also drives {@code workload}, unless that is null.
+   *
+   * @param callListener runs before each call has any effect, and throws to make it fail
+   */
   public KeyValueStateMachine(
-      long snapshotBytes, Consumer<Event> recorder, @Nullable AttachedState workload) {
+      long snapshotBytes,
+      Consumer<Event> recorder,
+      @Nullable AttachedState workload,
+      Consumer<StateMachineCall> callListener) {
+    this.callListener = callListener;
     this.workload = workload;
     this.snapshotBytes = snapshotBytes;
     this.recorder = recorder;
@@ -47,6 +56,7 @@ public final class KeyValueStateMachine {
    * that did not match.
    */
   public boolean applyCommand(long index, byte[] commandBytes) {
+    callListener.accept(StateMachineCall.APPLY);
     Command command = Command.decode(commandBytes);
     boolean successful = updateValues(index, commandBytes, command);
     // A workload's storage calls may suspend the thread, which must not hold the monitor then.
@@ -82,6 +92,7 @@ public final class KeyValueStateMachine {
 
   /** Returns the value of {@code key}, or null if it is absent. */
   public synchronized byte @Nullable [] getValue(String key) {
+    callListener.accept(StateMachineCall.QUERY);
     return values.get(key);
   }
 
@@ -102,13 +113,15 @@ public final class KeyValueStateMachine {
 
   /** Captures the present state. Later commands do not change what the source returns. */
   public SnapshotSource captureSnapshot() {
+    callListener.accept(StateMachineCall.CAPTURE);
     Map<String, byte[]> workloadValues =
         workload == null ? null : Map.of(AttachedState.KEY, workload.captureSnapshot());
     synchronized (this) {
       recorder.accept(new Event.SnapshotCaptured(digest));
       return new SnapshotSource(
           new SnapshotContent(digest, workloadValues == null ? values : workloadValues)
-              .encode(snapshotBytes));
+              .encode(snapshotBytes),
+          callListener);
     }
   }
 
@@ -126,12 +139,12 @@ public final class KeyValueStateMachine {
 
   /** Starts a restore. The state changes only in {@link SnapshotSink#finishRestore}. */
   public SnapshotSink beginRestore() {
-    return new SnapshotSink(this, null);
+    return new SnapshotSink(this, null, callListener);
   }
 
   /** Starts a restore of what {@link #captureSnapshot(long)} returned for {@code index}. */
   public SnapshotSink beginRestore(long index) {
-    return new SnapshotSink(this, createClearedState(index));
+    return new SnapshotSink(this, createClearedState(index), callListener);
   }
 
   private static StateDigest createClearedState(long index) {

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotSink {
   private final KeyValueStateMachine stateMachine;
+  private final Consumer<StateMachineCall> callListener;
   private final @Nullable StateDigest emptyState;
   private ByteBuffer header = ByteBuffer.allocate(SnapshotContent.MIN_HEADER_BYTES);
   private int headerBytes = SnapshotContent.MIN_HEADER_BYTES;
@@ -26,13 +28,19 @@ public final class SnapshotSink {
   private @Nullable SnapshotPadding padding;
 
   /** {@code emptyState} is what a snapshot of zero bytes restores; null if that is damage. */
-  SnapshotSink(KeyValueStateMachine stateMachine, @Nullable StateDigest emptyState) {
+  SnapshotSink(
+      KeyValueStateMachine stateMachine,
+      @Nullable StateDigest emptyState,
+      Consumer<StateMachineCall> callListener) {
+    callListener.accept(StateMachineCall.RESTORE_START);
+    this.callListener = callListener;
     this.emptyState = emptyState;
     this.stateMachine = stateMachine;
   }
 
   /** Consumes the remaining bytes of {@code source}. */
   public void writeBytes(ByteBuffer source) {
+    callListener.accept(StateMachineCall.RESTORE_WRITE);
     byteCount += source.remaining();
     while (padding == null && !damaged && source.hasRemaining()) {
       appendToHeader(source, Math.min(source.remaining(), headerBytes - header.position()));
@@ -73,6 +81,7 @@ public final class SnapshotSink {
    * intact.
    */
   public void finishRestore() {
+    callListener.accept(StateMachineCall.RESTORE_END);
     if (byteCount == 0 && emptyState != null) {
       content = new SnapshotContent(emptyState, new LinkedHashMap<>());
     }

@@ -8,17 +8,20 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Streams the bytes of one captured state. */
 public final class SnapshotSource {
   static final int BUFFER_BYTES = 1 << 18;
 
   private final byte[] header;
+  private final Consumer<StateMachineCall> callListener;
   private long totalBytes;
   private final SnapshotPadding padding;
   private long offset;
 
-  SnapshotSource(byte[] header) {
+  SnapshotSource(byte[] header, Consumer<StateMachineCall> callListener) {
+    this.callListener = callListener;
     this.header = header;
     ByteBuffer fields = ByteBuffer.wrap(header);
     totalBytes = fields.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
@@ -51,6 +54,11 @@ public final class SnapshotSource {
 
   /** Fills {@code destination} as far as bytes remain; returns their count, or -1 at the end. */
   public int readBytes(ByteBuffer destination) {
+    callListener.accept(StateMachineCall.SNAPSHOT_READ);
+    return copyBytes(destination);
+  }
+
+  private int copyBytes(ByteBuffer destination) {
     if (offset == totalBytes) {
       return -1;
     }
@@ -64,13 +72,21 @@ public final class SnapshotSource {
     return byteCount;
   }
 
-  /** Writes the next {@code maxBytes} to {@code output}, or fewer at the end. It stays open. */
+  /**
+   * Writes the next {@code maxBytes} to {@code output}, or fewer at the end. It stays open. An
+   * injected failure is an {@link IOException} here.
+   */
   public void writeTo(OutputStream output, long maxBytes) throws IOException {
     long endOffset = offset + Math.min(maxBytes, totalBytes - offset);
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, endOffset - offset)];
     while (offset < endOffset) {
       int length = (int) Math.min(buffer.length, endOffset - offset);
-      output.write(buffer, 0, readBytes(ByteBuffer.wrap(buffer, 0, length)));
+      try {
+        callListener.accept(StateMachineCall.SNAPSHOT_READ);
+      } catch (IllegalStateException injected) {
+        throw new IOException(injected.getMessage(), injected);
+      }
+      output.write(buffer, 0, copyBytes(ByteBuffer.wrap(buffer, 0, length)));
     }
   }
 }

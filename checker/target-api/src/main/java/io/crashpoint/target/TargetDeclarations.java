@@ -105,6 +105,11 @@ public interface TargetDeclarations {
     return null;
   }
 
+  /** Returns the limits that the files of an idle member keep under {@code settings}. */
+  default List<FileLimit> getFileLimits(NodeSettings settings) {
+    return List.of();
+  }
+
   /**
    * Returns whether a recovery deletes obsolete files before it writes to {@code path}, so that
    * they cannot make that write fail on a full disk.

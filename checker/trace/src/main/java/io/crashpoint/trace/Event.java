@@ -51,7 +51,21 @@ public sealed interface Event {
     /**
      * The node stopped on a damaged or missing file. The recorder cannot tell a fault from a bug.
      */
-    DAMAGE_DETECTED
+    DAMAGE_DETECTED,
+    /**
+     * The node saved a configuration that took a member's role away, which no request asked for.
+     */
+    REMOVED_MEMBER,
+    /** The node wrote, sent or called its state machine after its clean stop had completed. */
+    ACTIVE_AFTER_STOP;
+
+    /** Returns whether a fault or a mask can make such a failure legal. */
+    public boolean isExemptible() {
+      return this != HUNG
+          && this != DIVERGED
+          && this != REMOVED_MEMBER
+          && this != ACTIVE_AFTER_STOP;
+    }
   }
 
   /** Fact: a storage call began. */
@@ -149,6 +163,9 @@ public sealed interface Event {
 
   /** A snapshot of the node's own state machine is durable. */
   record SnapshotSaved(SnapshotMetadata snapshot) implements Claim {}
+
+  /** A caller was told that the node has a durable snapshot through at least {@code index}. */
+  record SnapshotAcknowledged(long index) implements Claim {}
 
   /** The node begins to adopt a peer's snapshot: from now on a recovery may return that history. */
   record InstallStarted(SnapshotMetadata snapshot) implements Claim {}

@@ -81,6 +81,8 @@ public final class TraceDigest implements EventSink {
       return mix(mix(41, refused.callId()), refused.commandHash());
     } else if (event instanceof Event.VoterChangeAcknowledged change) {
       return mix(42, hashConfiguration(change.configuration()));
+    } else if (event instanceof Event.SnapshotAcknowledged acknowledged) {
+      return mix(43, acknowledged.index());
     } else if (event instanceof Event.SnapshotSaved saved) {
       return mix(27, hashSnapshot(saved.snapshot()));
     } else if (event instanceof Event.InstallStarted started) {

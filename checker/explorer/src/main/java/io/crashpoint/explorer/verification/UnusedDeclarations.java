@@ -32,6 +32,7 @@ final class UnusedDeclarations {
                 Map.entry("getSizeLimits", target.getSizeLimits().equals(SizeLimits.UNDECLARED)),
                 Map.entry("getPayloadCodec", target.getPayloadCodec() == null),
                 Map.entry("getLogRetention", target.getLogRetention(settings) == null),
+                Map.entry("getFileLimits", target.getFileLimits(settings).isEmpty()),
                 Map.entry(
                     "toleratesPartialPartitions", !target.toleratesPartialPartitions(settings)),
                 Map.entry("hasRequestTimeouts", !target.hasRequestTimeouts(settings)))

@@ -38,7 +38,7 @@ public enum Precondition {
   VOTER_CHANGE_ON_APPLY(ClaimLevel.LOG, "a commit of voters that take effect on apply"),
   CAMPAIGN_ON_APPLY(ClaimLevel.LOG, "a campaign with voters that take effect on apply"),
   APPLIED_CONFIGURATION(ClaimLevel.VOTERS, "a configuration that two nodes applied"),
-  VOTER_CHANGE_REPLY(ClaimLevel.VOTERS, "an acknowledged voter change"),
+  VOTER_CHANGE_REPLY(ClaimLevel.LOG, "an acknowledged voter change"),
   SNAPSHOT_CONTENT(ClaimLevel.STATE_MACHINE, "a saved snapshot of a captured state"),
   SNAPSHOT_METADATA(ClaimLevel.LOG, "a saved snapshot with its voters"),
   INSTALL_START(ClaimLevel.LOG, "the start of an install"),
@@ -46,7 +46,7 @@ public enum Precondition {
   RESTORE(ClaimLevel.STATE_MACHINE, "a running node's restore of a snapshot"),
   RUNNING_NODE(ClaimLevel.STATE_MACHINE, "a node that finished its recovery"),
   RESTART(ClaimLevel.STATE_MACHINE, "a restart"),
-  INPUT_IN_RECOVERY(ClaimLevel.STATE_MACHINE, "a message or a client call during a recovery"),
+
   RECOVERED_LOG(ClaimLevel.STATE_MACHINE, "a recovery of log entries"),
   RECOVERED_HISTORY(ClaimLevel.LOG, "a recovery of entries that the node had reported"),
   RECOVERED_SNAPSHOT(ClaimLevel.STATE_MACHINE, "a recovery of a snapshot"),
@@ -54,13 +54,23 @@ public enum Precondition {
       ClaimLevel.LOG, "a recovery of a snapshot that the node had reported"),
   RECOVERY_AFTER_ACKNOWLEDGEMENT(ClaimLevel.MESSAGES, "a recovery after an acknowledgement"),
   RECOVERY_AFTER_NOTICE(ClaimLevel.LOG, "a recovery after a durability notice"),
+  RECOVERY_AFTER_SNAPSHOT_REQUEST(
+      ClaimLevel.STATE_MACHINE, "a recovery after an acknowledged snapshot request"),
   RECOVERY_AFTER_VOTE(ClaimLevel.MESSAGES, "a recovery after a vote"),
   RECOVERY_AFTER_VOTER_CHANGE(ClaimLevel.VOTERS, "a recovery of changed voters"),
 
   // The simulator's checks, which end an incarnation with a failure.
   WORKLOAD_REPLAY(Rule.WRONG_WORKLOAD_STATE, "a comparison of a workload's state with its replay"),
+  INPUT_IN_RECOVERY(
+      Rule.ACTIVE_BEFORE_RECOVERY, "a message or a client call for a node in recovery"),
   JOINT_EXIT(Rule.NO_PROGRESS, "changed voters at the end of a run"),
   CLOSED_DELETED_FILES(Rule.RESOURCE_LEAK, "a member without faults at the end of a run"),
+  FILE_LIMITS(Rule.RESOURCE_LEAK, "an idle member with a file that a limit names"),
+  CLOSED_FILES_AT_STOP(Rule.RESOURCE_LEAK, "a completed stop"),
+  HOST_OUTLIVES_NODE(Rule.ACTIVE_AFTER_STOP, "a process that outlived its node"),
+  CHANGE_BESIDE_LEARNER(
+      Rule.UNREQUESTED_REMOVAL, "a saved voter change beside a learner that no request removed"),
+  LEARNER_REQUEST_FOR_VOTER(Rule.UNREQUESTED_REMOVAL, "a request to add a voter as a learner"),
   FAULT_CYCLE(Rule.RESOURCE_LEAK, "a repeated fault cycle"),
   BOUNDED_LOG(Rule.RESOURCE_LEAK, "a repeated fault cycle with automatic snapshots");
 

@@ -4,7 +4,6 @@ import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.claim.Acknowledgement;
 import io.crashpoint.model.claim.Vote;
-import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.ClientRules;
@@ -102,7 +101,7 @@ public final class OutcomeModel {
     } else if (event instanceof Event.VoterChangeAcknowledged change
         && level.includes(ClaimLevel.VOTERS)) {
       LifecycleRules.requireRecovered(model, node, SubCase.SERVED_IN_RECOVERY);
-      model.recordPrecondition(Precondition.VOTER_CHANGE_REPLY);
+
       acknowledgedChanges.add(
           new VoterChange(
               node.id, node.apply.acknowledgedChangeIndex, change.configuration().voters()));

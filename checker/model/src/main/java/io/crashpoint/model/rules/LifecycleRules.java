@@ -176,8 +176,7 @@ public final class LifecycleRules {
     }
     // No fault excuses an endless loop or a wrong state. Refusing to run on a replaced disk is
     // safe.
-    boolean diverged = failure.kind() == Event.FailureKind.DIVERGED;
-    if ((failure.faultInjected() && failure.kind() != Event.FailureKind.HUNG && !diverged)
+    if ((failure.faultInjected() && failure.kind().isExemptible())
         || (node.disk.replaced && stopped && node.gap.promisesIfRetained == null)) {
       return;
     }
@@ -196,11 +195,12 @@ public final class LifecycleRules {
               + failure.reason());
       return;
     }
-    if (recovering && !diverged) {
+    SubCase subCase = classifyFailure(failure, recovering);
+    if (subCase.getRule() == Rule.CANNOT_RESTART) {
       model.rejectEvent(createRecoveryFailure(new RecoveryObligation(model, node), failure));
       return;
     }
-    SubCase subCase = classifyFailure(failure, false);
+
     model.rejectEvent(node, subCase, subCase.getId() + ": " + failure.reason());
   }
 
@@ -229,6 +229,8 @@ public final class LifecycleRules {
       case STALLED -> recovering ? SubCase.RECOVERY_STALLED : SubCase.STALLED;
       case LEAKED -> recovering ? SubCase.RECOVERY_LEAKED : SubCase.LEAKED;
       case DIVERGED -> SubCase.DIVERGED;
+      case REMOVED_MEMBER -> SubCase.REMOVED_MEMBER;
+      case ACTIVE_AFTER_STOP -> SubCase.ACTIVE_AFTER_STOP;
     };
   }
 }

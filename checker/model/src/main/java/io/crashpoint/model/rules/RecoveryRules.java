@@ -51,6 +51,8 @@ public final class RecoveryRules {
     model.recordPrecondition(
         Precondition.RECOVERY_AFTER_ACKNOWLEDGEMENT,
         obligation.acknowledged.index > 0 || obligation.acknowledgement.index() > 0);
+    model.recordPrecondition(
+        Precondition.RECOVERY_AFTER_SNAPSHOT_REQUEST, obligation.acknowledgedSnapshotIndex > 0);
     model.recordPrecondition(Precondition.RECOVERY_AFTER_NOTICE, obligation.owed.index > 0);
     model.recordPrecondition(
         Precondition.RECOVERY_AFTER_VOTE, obligation.vote.candidate() != NodeSet.NO_NODE);
@@ -70,6 +72,7 @@ public final class RecoveryRules {
     Mismatch mismatch = dataMismatch == null ? votersMismatch : dataMismatch;
     Defect defect =
         mismatch == null ? checkVote(model, obligation, state, recovered.tip()) : mismatch.defect();
+    defect = defect == null ? SnapshotRules.findLostSnapshot(obligation, state) : defect;
     Answer data = getAnswer(dataMismatch, recovered.tip().state != null);
     Answer voters =
         getAnswer(votersMismatch, findExpectedMembership(obligation.owed, recovered.tip()) != null);

@@ -8,7 +8,9 @@ import io.crashpoint.model.state.Defect;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
 import java.util.Collections;
@@ -104,6 +106,24 @@ public final class SnapshotRules {
             || node.apply.installing
             || state.equals(node.apply.restoredState)
             || node.mayHaveLoaded(state));
+  }
+
+  public static void recordAcknowledgement(NodeState node, long index) {
+    node.promises.snapshotIndex = Math.max(node.promises.snapshotIndex, index);
+  }
+
+  /** Returns the defect if {@code state} lacks a snapshot that a request acknowledged. */
+  public static @Nullable Defect findLostSnapshot(
+      RecoveryObligation obligation, RecoveredState state) {
+    long index = state.snapshot() == null ? 0 : state.snapshot().index();
+    return index >= obligation.acknowledgedSnapshotIndex
+        ? null
+        : new Defect(
+            SubCase.SNAPSHOT_BEHIND_ACKNOWLEDGEMENT,
+            "recovered %s, but a snapshot request had acknowledged one through index %s"
+                .formatted(
+                    index == 0 ? "no snapshot" : "a snapshot at index " + index,
+                    obligation.acknowledgedSnapshotIndex));
   }
 
   public static void checkInstallStarted(Model model, NodeState node, SnapshotMetadata snapshot) {

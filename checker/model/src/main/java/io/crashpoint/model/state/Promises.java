@@ -40,6 +40,9 @@ public final class Promises {
 
   public Vote vote = Vote.NONE;
 
+  /** The highest index through which a snapshot request acknowledged a durable snapshot. */
+  public long snapshotIndex;
+
   /** Replaces the other bounds on the history when the log is not reported. */
   public Acknowledgement acknowledgement = Acknowledgement.NONE;
 
@@ -62,6 +65,7 @@ public final class Promises {
     acknowledged = original.acknowledged;
     acknowledgedTerm = original.acknowledgedTerm;
     vote = original.vote;
+    snapshotIndex = original.snapshotIndex;
     acknowledgement = original.acknowledgement;
     otherHistories = original.otherHistories;
     requestedVotes = original.requestedVotes;

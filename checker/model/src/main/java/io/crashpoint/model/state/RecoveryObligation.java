@@ -20,6 +20,7 @@ public final class RecoveryObligation {
   public final Entry acknowledged;
   public final Vote vote;
   public final Acknowledgement acknowledgement;
+  public final long acknowledgedSnapshotIndex;
 
   /** The upper bounds; null if unknown. */
   public final @Nullable Entry tip;
@@ -56,6 +57,7 @@ public final class RecoveryObligation {
     acknowledged = promises.acknowledged;
     vote = promises.vote;
     acknowledgement = promises.acknowledgement;
+    acknowledgedSnapshotIndex = promises.snapshotIndex;
     appliedIndex = state.apply.progressIndex;
     tip = state.log.tip;
     otherHistories = promises.otherHistories;

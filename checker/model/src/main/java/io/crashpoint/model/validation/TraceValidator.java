@@ -16,6 +16,7 @@ import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.RecoveredHistory;
 import io.crashpoint.model.rules.RecoveryRules;
 import io.crashpoint.model.rules.RefusalRules;
+import io.crashpoint.model.rules.SnapshotRules;
 import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Membership;
@@ -94,10 +95,7 @@ public final class TraceValidator implements EventSink {
     }
     state.sequence = sequence;
     state.counters.eventCount++;
-    model.recordPrecondition(
-        Precondition.INPUT_IN_RECOVERY,
-        state.phase == NodeState.Phase.RECOVERING
-            && (event instanceof Event.MessageReceived || event instanceof Event.ClientCalled));
+
     model.history.captureRecorded |= event instanceof Event.SnapshotCaptured;
     try {
       if (outcomes == null) {
@@ -106,6 +104,9 @@ public final class TraceValidator implements EventSink {
         outcomes.checkEvent(state, event);
       }
       refusals.checkEvent(model, state, event);
+      if (event instanceof Event.SnapshotAcknowledged acknowledged) {
+        SnapshotRules.recordAcknowledgement(state, acknowledged.index());
+      }
     } catch (Model.Rejection rejection) {
       addViolation(rejection.violation);
       // The rejected event is treated as a gap, so that one defect does not hide the next.

@@ -26,6 +26,11 @@ import java.util.SortedMap;
 
 /** Generates the step templates of routine operations: stops, upgrades and changes of settings. */
 final class LifecycleGenerator {
+  /** A long stall lasts 1.5 times a power of two, from 96 to 1,536 heartbeat intervals. */
+  private static final int MIN_STALL_EXPONENT = 5;
+
+  private static final int MAX_STALL_EXPONENT = 9;
+
   private final Settings settings;
   private final RandomStream random;
   private final StepList steps;
@@ -86,7 +91,8 @@ final class LifecycleGenerator {
       templates.add(this::addRejoin);
     }
     if (random.drawPercent(settings.getLong(FaultSettings.IDLE_PERCENT))) {
-      templates.add(this::addIdlePeriod);
+      templates.add(
+          steps.drawOption(HALF, FaultSettings.PAUSES) ? this::addLongStall : this::addIdlePeriod);
     }
     if (latentDamage && random.nextBoolean()) {
       templates.add(this::addLatentDamage);
@@ -122,7 +128,7 @@ final class LifecycleGenerator {
     if (steps.drawOption(SOMETIMES)) {
       addArmedCrash(node, 4, PhaseFilter.STOP);
     }
-    steps.addStep(new Step.Stop(stopped, steps.drawDuration(), true));
+    steps.addStop(stopped, steps.drawDuration(), true);
     if (isolated) {
       steps.addStep(new Step.Elect(voterChanges.getVoters().minus(node)));
       steps.addWrites(6, true);
@@ -146,7 +152,7 @@ final class LifecycleGenerator {
   /** Restarts {@code nodes}, by a clean stop in half of the cases if the target supports it. */
   void addRestart(Nodes nodes) {
     if (cleanStops && random.nextBoolean()) {
-      steps.addStep(new Step.Stop(nodes, steps.drawDuration(), true));
+      steps.addStop(nodes, steps.drawDuration(), true);
     } else {
       steps.addCrash(nodes, steps.drawDuration());
     }
@@ -239,7 +245,14 @@ final class LifecycleGenerator {
     if (learners.isEmpty()) {
       return;
     }
+    boolean membersKept = steps.hasCapability(Capability.KEEPS_MEMBERS);
     steps.addStep(new Step.ChangeLearners(learners, false));
+    if (membersKept && steps.drawOption(SOMETIMES)) {
+      steps.addStep(new Step.ChangeLearners(learners.plus(voterChanges.drawVoter()), false));
+    }
+    if (membersKept && voterChangesPermitted && steps.drawOption(SOMETIMES)) {
+      addChangeBesideLearners();
+    }
     steps.addStep(USUALLY, new Step.CatchUp(learners));
     switch (random.nextInt(7)) {
       case 0, 5 -> addLaggingLearners(learners);
@@ -263,6 +276,17 @@ final class LifecycleGenerator {
     steps.addWrites(4, true);
     steps.addStep(
         SOMETIMES, new Step.ChangeLearners(random.drawNodes(spares, random.nextInt(2)), false));
+  }
+
+  /** A voter leaves, and returns if it may. Neither request names a learner. */
+  private void addChangeBesideLearners() {
+    Nodes voters = voterChanges.getVoters();
+    if (voters.countNamed() > 3
+        || (voters.countNamed() == 3 && steps.hasCapability(Capability.SMALL_GROUPS))) {
+      steps.addStep(
+          new Step.ChangeVoters(voters.minus(voterChanges.drawVoter()), ChangeStage.COMMITTED));
+      steps.addStep(new Step.ChangeVoters(voters, ChangeStage.COMMITTED));
+    }
   }
 
   /** The learners need a snapshot, which may also be all that tells them of their promotion. */
@@ -313,11 +337,17 @@ final class LifecycleGenerator {
     steps.addStep(HALF, new Step.Elect(node));
   }
 
+  /** A snapshot or an install often follows, so that the calls which only they make fail too. */
   private void addStateMachineError() {
-    boolean snapshots = random.nextBoolean();
-    steps.addStep(
-        new Step.FailStateMachine(
-            voterChanges.drawVoter(), random.drawBetween(1, snapshots ? 3 : 20), snapshots, false));
+    Nodes node = voterChanges.drawVoter();
+    steps.addStateMachineError(node, 20);
+    if (steps.drawOption(SOMETIMES, FaultSettings.INSTALLS)) {
+      steps.addLag(node);
+      steps.addStep(new Step.Heal(node));
+      steps.addStep(new Step.CatchUp(node));
+    } else {
+      steps.addStep(HALF, new Step.Snapshot(node));
+    }
   }
 
   /** Names, orders and leases that depend on the wall clock show at the next snapshot or start. */
@@ -330,6 +360,26 @@ final class LifecycleGenerator {
     if (random.nextBoolean()) {
       addRestart(node);
     }
+  }
+
+  /**
+   * A disk stalls for so many heartbeats that whatever waits for it, such as the replies to a new
+   * leader, exceeds the capacity of its queue.
+   */
+  private void addLongStall() {
+    Nodes node = voterChanges.drawVoter();
+    Duration stall =
+        Collections.min(
+            List.of(
+                settings
+                    .getValue(EnvironmentSettings.HEARTBEAT_INTERVAL)
+                    .multipliedBy(3L << random.drawBetween(MIN_STALL_EXPONENT, MAX_STALL_EXPONENT)),
+                Duration.ofHours(1)));
+    steps.addStep(new Step.Heal(Nodes.ALL));
+    steps.addStep(new Step.StallDisk(node, stall, random.nextBoolean() ? 0 : steps.drawExecutor()));
+    steps.addStep(USUALLY, new Step.Elect(voterChanges.getVoters().minus(node)));
+    steps.addWrites(4, false);
+    steps.addStep(new Step.Wait(stall));
   }
 
   /** Each doubling of the period is half as likely, so each scale gets the same CPU time. */

@@ -5,6 +5,7 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.setting.ClusterSettings;
@@ -51,6 +52,9 @@ final class ResourceGenerator {
         new ArrayList<>(
             Collections.nCopies(settings.getInt(FaultSettings.RESOURCE_LIMITS), this::addLimit));
     if (random.drawPercent(settings.getLong(FaultSettings.CYCLE_PERCENT))) {
+      if (settings.getDiskModel() == DiskModel.CORRUPT) {
+        templates.add(this::addCycleAfterDamage);
+      }
       for (int index = 0; index < Distribution.CYCLE_COUNT; index++) {
         templates.add(steps.drawOption(SOMETIMES) ? this::addPersistentFault : this::addCycle);
       }
@@ -128,6 +132,18 @@ final class ResourceGenerator {
     steps.addStep(new Step.Write(random.drawBetween(8, 24)));
     addRepetitions(/* heal= */ false);
     steps.addStep(new Step.Heal(Nodes.ALL));
+  }
+
+  /** Files are damaged while their nodes run, and the first to read them may be a cleanup. */
+  private void addCycleAfterDamage() {
+    steps.addStep(new Step.Heal(Nodes.ALL));
+    steps.addStep(HALF, new Step.Snapshot(Nodes.ALL));
+    steps.addWrites(24, true);
+    steps.addStep(new Step.DamageDisk(random.nextBoolean() ? Nodes.ALL : voterChanges.drawVoter()));
+    steps.addStep(new Step.StartCycle());
+    steps.addStep(new Step.Write(random.drawBetween(8, 24)));
+    steps.addStep(
+        new Step.RepeatCycle(MIN_REPETITION_COUNT, /* heal= */ false, /* compact= */ true));
   }
 
   /** A requested snapshot would hide an automatic one that never comes. */

@@ -132,7 +132,7 @@ public final class FaultSettings {
           "faults.idle_percent",
           PERCENT,
           "0 | 2 | 0",
-          "Share of runs with a period of 10 to 640 election timeouts without client operations.");
+          "Share of runs with a period of 10 to 640 election timeouts without client operations, or with a stalled disk.");
   public static final Setting<Long> RESOURCE_LIMITS =
       GROUP.declareSetting(
           "faults.resource_limits",

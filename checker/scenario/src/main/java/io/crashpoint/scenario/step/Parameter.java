@@ -4,6 +4,7 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.target.StateMachineCall;
 import java.time.Duration;
 
 /** A parameter of a step or of an addressed fault, as a configuration file spells it. */
@@ -52,6 +53,11 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
   public static final Parameter<Boolean> READS = new Parameter<>("reads", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> SNAPSHOTS =
       new Parameter<>("snapshots", ValueType.BOOLEAN, false);
+  public static final Parameter<StateMachineCall> CALL =
+      new Parameter<>(
+          "call", ValueType.createEnum(StateMachineCall.values()), StateMachineCall.APPLY);
+  public static final Parameter<Duration> LINGER =
+      new Parameter<>("linger", ValueType.DURATION, Duration.ZERO);
   public static final Parameter<Boolean> OLDER_COPY =
       new Parameter<>("older_copy", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> OPTIONAL =

@@ -27,6 +27,7 @@ public final class ConsensusGroup {
   private final Cluster cluster;
   private final Recorder recorder;
   private final GroupTrace trace;
+  private final MembershipRequests membershipRequests;
   private final List<ClusterNode> nodes;
   private final List<GroupMember> members = new ArrayList<>();
   private BiConsumer<ClusterNode, WorkloadDriver.Observation> workloadListener =
@@ -46,6 +47,7 @@ public final class ConsensusGroup {
       members.add(member);
       node.addMember(member);
     }
+    membershipRequests = new MembershipRequests(context, this);
   }
 
   public Cluster getCluster() {
@@ -54,6 +56,10 @@ public final class ConsensusGroup {
 
   public GroupTrace getTrace() {
     return trace;
+  }
+
+  public MembershipRequests getMembershipRequests() {
+    return membershipRequests;
   }
 
   public TraceValidator getValidator() {

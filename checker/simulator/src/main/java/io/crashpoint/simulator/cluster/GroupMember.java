@@ -8,6 +8,7 @@ import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -52,12 +53,17 @@ final class GroupMember implements ReplicaHost {
   }
 
   @Override
-  public void recordEvent(Event event) {
-    Cluster cluster = group.getCluster();
-    if (cluster.getStateMachineFaults().isFailureDue(node.getId(), event)) {
+  public void interceptStateMachineCall(StateMachineCall call) {
+    node.getExits().recordAction("called its state machine");
+    if (group.getCluster().getStateMachineFaults().isFailureDue(node.getId(), call)) {
       node.getErrors().recordFailedCall();
       throw new IllegalStateException(FailureCause.STATE_MACHINE_ERROR);
     }
+  }
+
+  @Override
+  public void recordEvent(Event event) {
+    Cluster cluster = group.getCluster();
     if (event instanceof Event.Applied) {
       node.getErrors().recordApply();
     }
@@ -73,6 +79,7 @@ final class GroupMember implements ReplicaHost {
 
   @Override
   public void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
+    node.getExits().recordAction("sent a message");
     node.getTransport().sendMessage(this, receiver, payload, message, departureMicros);
   }
 

@@ -3,7 +3,7 @@ package io.crashpoint.simulator.cluster;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.fault.Countdown;
 import io.crashpoint.simulator.fault.FaultInjector;
-import io.crashpoint.trace.Event;
+import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,17 +21,11 @@ public final class StateMachineFaults {
     countdowns.add(new Countdown<>(NodeSet.createSingleton(node), step, stepIndex, step.atCall()));
   }
 
-  /** Counts the call that {@code event} announces, if any, and returns whether it must throw. */
-  boolean isFailureDue(int node, Event event) {
-    if (countdowns.isEmpty()) {
-      return false;
-    }
-    boolean snapshot =
-        event instanceof Event.SnapshotCaptured || event instanceof Event.SnapshotRestored;
-    return countdowns.removeIf(
-        countdown ->
-            (countdown.getStep().snapshots() ? snapshot : event instanceof Event.Applied)
-                && countdown.countOccurrence(node));
+  /** Counts {@code call}, and returns whether it must throw. */
+  boolean isFailureDue(int node, StateMachineCall call) {
+    return !countdowns.isEmpty()
+        && countdowns.removeIf(
+            countdown -> countdown.getStep().isCounted(call) && countdown.countOccurrence(node));
   }
 
   /** Cancels the failures that are not due yet. */

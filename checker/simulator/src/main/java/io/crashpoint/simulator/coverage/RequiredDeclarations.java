@@ -53,6 +53,17 @@ final class RequiredDeclarations {
           case VOTE_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
           case JOINT_EXIT -> listMissing(Capability.AUTOMATIC_JOINT_EXIT);
           case CLOSED_DELETED_FILES -> listMissing(Capability.CLOSES_DELETED_FILES);
+          case RECOVERY_AFTER_SNAPSHOT_REQUEST -> listMissing(Capability.DURABLE_SNAPSHOT_REQUESTS);
+          case REFUSAL -> listMissing(Capability.DEFINITE_REFUSALS);
+          case FILE_LIMITS ->
+              listUnless(!target.getFileLimits(defaultSettings).isEmpty(), "getFileLimits");
+          case CLOSED_FILES_AT_STOP ->
+              listMissing(Capability.CLEAN_STOP, Capability.STOP_CLOSES_FILES);
+          case HOST_OUTLIVES_NODE -> listMissing(Capability.CLEAN_STOP, Capability.STOP_ENDS_WORK);
+          case CHANGE_BESIDE_LEARNER, LEARNER_REQUEST_FOR_VOTER ->
+              concatenate(
+                  listMissing(ClaimLevel.VOTERS),
+                  listMissing(Capability.LEARNERS, Capability.KEEPS_MEMBERS));
           case FAULT_CYCLE -> listMissingRetention();
           case BOUNDED_LOG ->
               concatenate(

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
@@ -10,16 +11,19 @@ import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.FileLimit;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * What a cluster that serves clients again must also finish. A leftover harms only much later: a
- * joint configuration when the outgoing voters are shut down, and a deleted file that stays open
+ * joint configuration when the outgoing voters are shut down, and a file that stays, or stays open,
  * when the disk fills up.
  */
 final class CleanupCheck {
@@ -52,6 +56,55 @@ final class CleanupCheck {
         group.selectNodes(Nodes.createNamed(LivenessCheck.getMembers(validator)))) {
       node.withIncarnation(incarnation -> requireClosedFiles(node, incarnation.getDisk()));
     }
+    checkFileLimits();
+  }
+
+  /** Requires the declared limits of every member, also of one with damaged files. */
+  void checkFileLimits() {
+    for (ClusterNode node :
+        group.selectNodes(Nodes.createNamed(LivenessCheck.getMembers(validator)))) {
+      node.withIncarnation(
+          incarnation ->
+              node.getRunningTarget()
+                  .getFileLimits(incarnation.getSettings())
+                  .forEach(limit -> requireLimit(node, incarnation.getDisk(), limit)));
+    }
+  }
+
+  /** No client writes during the wait, since a further snapshot could delete the leftovers. */
+  private void requireLimit(ClusterNode node, SimulatedDisk disk, FileLimit limit) {
+    if (!faults.isFaultFree(0)) {
+      return;
+    }
+    Supplier<ResourceUsage> usage = () -> disk.measureUsage(limit.paths().asMatchPredicate());
+    ResourceUsage initialUsage = usage.get();
+    if (initialUsage.fileCount() > 0) {
+      validator.recordPrecondition(Precondition.FILE_LIMITS);
+    }
+    if (isWithinLimit(initialUsage, limit)) {
+      return;
+    }
+    // The wait evaluates its condition after each task, and a measurement visits every file.
+    AtomicBoolean ended = new AtomicBoolean();
+    Runnable poll = () -> ended.set(!faults.isFaultFree(0) || isWithinLimit(usage.get(), limit));
+    liveness.waitUntil(ended::get, poll, liveness.bounds.getBoundMicros());
+    poll.run();
+    if (!ended.get()) {
+      ResourceUsage kept = usage.get();
+      String problem =
+          kept.fileCount() > limit.maxCount()
+              ? "%s files, above its limit of %s".formatted(kept.fileCount(), limit.maxCount())
+              : "%s bytes, above its limit of %s".formatted(kept.byteCount(), limit.maxBytes());
+      node.handleFailure(
+          Event.FailureKind.LEAKED,
+          new FailureCause(
+              "the idle node kept " + problem + " for " + limit.paths(),
+              "the limit for " + limit.paths()));
+    }
+  }
+
+  private static boolean isWithinLimit(ResourceUsage usage, FileLimit limit) {
+    return usage.fileCount() <= limit.maxCount() && usage.byteCount() <= limit.maxBytes();
   }
 
   /** The writes of the wait may delete further files, so only the present ones count. */

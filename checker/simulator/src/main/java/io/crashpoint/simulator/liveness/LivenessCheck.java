@@ -105,6 +105,8 @@ public final class LivenessCheck {
       cluster.getNodes().forEach(node -> requireRecovery(node, bound));
       new CleanupCheck(context, group, validator, this).checkCleanup();
       new LargeCommandCheck(context, group, clients, recorder, this).checkAcceptance(bound);
+    } else {
+      new CleanupCheck(context, group, validator, this).checkFileLimits();
     }
     cluster.setSettling(false);
     if (restartRequired || isRecoveryUnchecked(initialCrashCount)) {

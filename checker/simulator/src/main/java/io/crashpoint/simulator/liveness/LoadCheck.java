@@ -139,7 +139,7 @@ public final class LoadCheck {
     if (!areVotersCommitted(voters)) {
       long nextVoters =
           request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
-      group.submitCall(leader, library -> library.changeVoters(nextVoters));
+      group.getMembershipRequests().changeVoters(leader, nextVoters);
     }
     if (queue.getNowMicros() >= nextSnapshotMicros) {
       nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);

@@ -171,7 +171,10 @@ public final class SteadyStateCheck {
         () ->
             group.getSavedVoters() != previousVoters
                 && group.areVotersSaved(group.getSavedVoters()),
-        () -> callLeader(library -> library.changeVoters(voters)),
+        () ->
+            group
+                .selectNodes(Nodes.LEADER)
+                .forEach(leader -> group.getMembershipRequests().changeVoters(leader, voters)),
         "the requested voter change did not commit");
   }
 

@@ -1,11 +1,14 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
 import io.crashpoint.target.workload.Workload;
@@ -53,7 +56,14 @@ public final class Replica implements NodeEnvironment, NodeObserver {
         new KeyValueStateMachine(
             context.getSetting(ClusterSettings.SNAPSHOT_BYTES),
             this::recordEvent,
-            context.target().getWorkload() == null ? null : workloadDriver);
+            context.target().getWorkload() == null ? null : workloadDriver,
+            this::interceptStateMachineCall);
+  }
+
+  private void interceptStateMachineCall(StateMachineCall call) {
+    if (isAlive()) {
+      host.interceptStateMachineCall(call);
+    }
   }
 
   /** Prepares the directory of a replica that has never run. Must be called in a task. */
@@ -263,7 +273,19 @@ public final class Replica implements NodeEnvironment, NodeObserver {
 
   @Override
   public void reportClaim(Event.Claim claim) {
-    recordEvent(claim);
+    if (!(claim instanceof Event.SnapshotAcknowledged) || areSnapshotRequestsJudged()) {
+      recordEvent(claim);
+    }
+  }
+
+  /** A library may rightly fall back on an older snapshot if the acknowledged one is damaged. */
+  private boolean areSnapshotRequestsJudged() {
+    return context
+            .target()
+            .getTarget()
+            .getCapabilities()
+            .contains(Capability.DURABLE_SNAPSHOT_REQUESTS)
+        && context.scenario().settings().getDiskModel() != DiskModel.CORRUPT;
   }
 
   @Override

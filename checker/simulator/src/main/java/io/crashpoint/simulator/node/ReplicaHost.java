@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
@@ -9,6 +10,9 @@ import io.crashpoint.trace.Message;
  */
 public interface ReplicaHost {
   void recordEvent(Event event);
+
+  /** Runs before a call of the state machine, and throws to make that call fail. */
+  default void interceptStateMachineCall(StateMachineCall call) {}
 
   /** Sends a message that leaves at {@code departureMicros}. */
   default void sendMessage(int receiver, Object payload, Message message, long departureMicros) {}

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.step;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.sandbox.tcp.TcpHost;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.Durations;
@@ -145,7 +146,8 @@ final class LifecycleSteps {
     for (ClusterNode node : Objects.requireNonNull(nodesBySupport.get(true))) {
       int incarnationNumber = node.getIncarnationNumber();
       exits.add(() -> !node.isRunning() || node.getIncarnationNumber() != incarnationNumber);
-      node.getExits().requestStop(Durations.toMicros(step.downtime()));
+      node.getExits()
+          .requestStop(Durations.toMicros(step.downtime()), Durations.toMicros(step.linger()));
     }
     return !step.awaited()
             || context
@@ -153,7 +155,8 @@ final class LifecycleSteps {
                 .runUntil(
                     () -> exits.stream().allMatch(BooleanSupplier::getAsBoolean),
                     context.getElectionTimeouts(STOP_ELECTION_TIMEOUTS)
-                        + context.getSnapshotTimeMicros())
+                        + context.getSnapshotTimeMicros()
+                        + Durations.toMicros(step.linger()))
         ? null
         : "a node did not exit";
   }
@@ -178,6 +181,7 @@ final class LifecycleSteps {
     if (roundCount == 0 || !node.isRecovering()) {
       return;
     }
+    group.getValidator().recordPrecondition(Precondition.INPUT_IN_RECOVERY);
     clients.callOnce(node, false);
     clients.callOnce(node, true);
     group.submitCall(node, TargetNode::requestSnapshot);

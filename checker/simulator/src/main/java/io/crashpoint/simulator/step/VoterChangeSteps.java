@@ -82,6 +82,9 @@ final class VoterChangeSteps {
     }
     long learners = nodes & ~removedNodes;
     cluster.startNewNodes(learners);
+    group
+        .selectNodes(Nodes.LEADER)
+        .forEach(leader -> group.getMembershipRequests().addVotersAsLearners(leader, learners));
     return monitor.runAttempts(
         () ->
             context
@@ -105,10 +108,10 @@ final class VoterChangeSteps {
     ClusterNode leader = group.getLeader();
     int node = Long.numberOfTrailingZeros(findLearnerChanges(learners));
     if (leader != null && NodeSet.contains(learners, node)) {
-      group.submitCall(leader, library -> library.addLearner(node));
+      group.getMembershipRequests().addLearner(leader, node);
     } else if (leader != null) {
       removedNodes |= canRejoin() ? 0 : NodeSet.createSingleton(node);
-      group.submitCall(leader, library -> library.removeLearner(node));
+      group.getMembershipRequests().removeLearner(leader, node);
     }
   }
 
@@ -164,7 +167,7 @@ final class VoterChangeSteps {
   private void requestChange(long voters) {
     ClusterNode leader = group.getLeader();
     if (leader != null) {
-      group.submitCall(leader, library -> library.changeVoters(voters));
+      group.getMembershipRequests().changeVoters(leader, voters);
     }
   }
 

@@ -115,7 +115,7 @@ class WorkloadDriverTest {
   private KeyValueStateMachine createStateMachine(Sum state) throws IOException {
     WorkloadDriver driver = new WorkloadDriver(observation -> {}, failures::add);
     driver.openState(state, directory);
-    return new KeyValueStateMachine(1_000, event -> {}, driver);
+    return new KeyValueStateMachine(1_000, event -> {}, driver, call -> {});
   }
 
   private static void applyCommand(KeyValueStateMachine stateMachine, long index, int amount) {

@@ -13,7 +13,8 @@ final class EventTypes {
       List.of(
           Event.ConfigurationApplied.class,
           Event.WriteRefused.class,
-          Event.VoterChangeAcknowledged.class);
+          Event.VoterChangeAcknowledged.class,
+          Event.SnapshotAcknowledged.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

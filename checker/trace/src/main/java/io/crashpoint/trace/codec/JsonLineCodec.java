@@ -102,7 +102,7 @@ final class JsonLineCodec implements LineCodec {
             .createObjectNode()
             .put("$schema", "https://json-schema.org/draft/2020-12/schema")
             .put(
-                "title", "One line of a Crashpoint trace, version " + TraceManifest.DAMAGE_VERSION);
+                "title", "One line of a Crashpoint trace, version " + TraceManifest.LATEST_VERSION);
     ArrayNode variants = schema.putArray("oneOf");
     for (Class<?> eventClass : EventTypes.CLASSES) {
       ObjectNode variant = EventTypes.getType(eventClass).createSchema();
@@ -125,7 +125,8 @@ final class JsonLineCodec implements LineCodec {
         .putObject("version")
         .putArray("enum")
         .add(TraceManifest.VERSION)
-        .add(TraceManifest.DAMAGE_VERSION);
+        .add(2)
+        .add(TraceManifest.LATEST_VERSION);
     schema.putObject("$defs").set("manifest", manifest);
     return schema;
   }

@@ -27,6 +27,7 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
   private final TraceEncoding encoding;
   private final LineCodec codec;
   private final Map<Integer, NodeFile> files = new TreeMap<>();
+  private int version = TraceManifest.VERSION;
   private long nextStep;
 
   private TraceDirectoryWriter(Path directory, TraceEncoding encoding, long firstStep) {
@@ -117,9 +118,10 @@ public final class TraceDirectoryWriter implements EventSink, Closeable {
       if (line.length > maxBytes) {
         return 0;
       }
-      if (event instanceof Event.Failed failed
-          && failed.kind() == Event.FailureKind.DAMAGE_DETECTED) {
-        TraceManifest.readFrom(directory).writeTo(directory, TraceManifest.DAMAGE_VERSION);
+      int requiredVersion = TraceManifest.getRequiredVersion(event);
+      if (requiredVersion > version) {
+        TraceManifest.raiseVersion(directory, requiredVersion);
+        version = requiredVersion;
       }
       NodeFile file = files.get(node);
       if (file == null) {

@@ -27,10 +27,32 @@ public record TraceManifest(
   static final String FILE_NAME = "manifest.json";
   static final int VERSION = 1;
 
-  /** Adds {@link Event.FailureKind#DAMAGE_DETECTED}. A trace gets it with the first such record. */
-  static final int DAMAGE_VERSION = 2;
+  static final int LATEST_VERSION = 3;
 
   static final RecordType TYPE = new RecordType(TraceManifest.class);
+
+  /**
+   * Returns the first version that has {@code event}. A trace gets it with the first such record.
+   */
+  static int getRequiredVersion(Event event) {
+    if (event instanceof Event.Failed failed) {
+      return switch (failed.kind()) {
+        case DAMAGE_DETECTED -> 2;
+        case REMOVED_MEMBER, ACTIVE_AFTER_STOP -> 3;
+        default -> VERSION;
+      };
+    }
+    return event instanceof Event.SnapshotAcknowledged ? 3 : VERSION;
+  }
+
+  /** Raises the version of the manifest in {@code directory} to at least {@code version}. */
+  static void raiseVersion(Path directory, int version) throws IOException {
+    TraceManifest manifest = readFrom(directory);
+    JsonNode json = JsonLineCodec.MAPPER.readTree(directory.resolve(FILE_NAME).toFile());
+    if (json.path("version").intValue() < version) {
+      manifest.writeTo(directory, version);
+    }
+  }
 
   static TraceManifest readFrom(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
@@ -40,15 +62,15 @@ public record TraceManifest(
     try {
       JsonNode json = JsonLineCodec.MAPPER.readTree(file.toFile());
       int version = json.path("version").intValue();
-      if (!json.path("version").isInt() || (version != VERSION && version != DAMAGE_VERSION)) {
+      if (!json.path("version").isInt() || version < VERSION || version > LATEST_VERSION) {
         throw new TraceFormatException(
             file + ":" + findVersionLine(file),
             "unknown trace version "
                 + json.get("version")
                 + "; expected "
                 + VERSION
-                + " or "
-                + DAMAGE_VERSION);
+                + " to "
+                + LATEST_VERSION);
       }
       ((ObjectNode) json).remove("version");
       return (TraceManifest) TYPE.readJson(json);

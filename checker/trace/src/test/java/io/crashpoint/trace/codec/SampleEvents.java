@@ -61,6 +61,7 @@ final class SampleEvents {
           new Event.ClientFailed(9),
           new Event.WriteRefused(9, -5),
           new Event.VoterChangeAcknowledged(JOINT),
+          new Event.SnapshotAcknowledged(7),
           new Event.Applied(7, 6, Long.MIN_VALUE),
           new Event.SnapshotCaptured(STATE),
           new Event.SnapshotRestored(STATE, 20_000_000),

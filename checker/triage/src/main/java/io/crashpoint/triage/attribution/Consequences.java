@@ -19,6 +19,7 @@ final class Consequences {
       case WRONG_VOTERS -> "a node uses the wrong voters";
       case WRONG_SNAPSHOT_DATA -> "a snapshot holds the wrong state";
       case WRONG_SNAPSHOT_VOTERS -> "a snapshot holds the wrong voters";
+      case ACKNOWLEDGED_SNAPSHOT_LOST -> "an acknowledged snapshot is lost";
       case LOG_MISMATCH -> "the log matching property is violated";
       case UNSAVED_ENTRY_COMMITTED -> "the commit index covers an uncommitted entry";
       case WRONG_APPLY -> "the state machine diverges from the log";
@@ -33,10 +34,12 @@ final class Consequences {
       case TERM_REGRESSION -> "a node's term decreases";
       case UNSAFE_MEMBERSHIP_CHANGE -> "a membership change is unsafe";
       case ACTIVE_BEFORE_RECOVERY -> "a node is active before it has recovered";
+      case ACTIVE_AFTER_STOP -> "a node is active after its stop has completed";
       case CANNOT_RESTART -> "a node cannot restart";
       case NODE_FAILED -> "a node fails";
       case NODE_HUNG -> "a node hangs";
       case NO_PROGRESS -> "progress stops after all faults have ended";
+      case UNREQUESTED_REMOVAL -> "a member is removed without a request";
       case RESOURCE_LEAK -> "a node leaks resources";
     };
   }

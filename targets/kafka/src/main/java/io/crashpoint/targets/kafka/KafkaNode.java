@@ -24,6 +24,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AddRaftVoterResponseData;
+import org.apache.kafka.common.message.RemoveRaftVoterResponseData;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.utils.Time;
@@ -251,6 +253,7 @@ final class KafkaNode implements TargetNode {
     int node = Long.numberOfTrailingZeros(missing != 0 ? missing : currentVoters & ~targetVoters);
     int timeoutMillis = Math.toIntExact(environment.getSettings().electionTimeoutMillis());
     submitRequest(
+        currentVoters ^ NodeSet.createSingleton(node),
         missing != 0 ? "AddRaftVoter" : "RemoveRaftVoter",
         missing != 0
             ? RaftUtil.addVoterRequest(
@@ -265,9 +268,27 @@ final class KafkaNode implements TargetNode {
   /**
    * A stop excuses the response to {@code request}, because a real client's connection then fails.
    */
-  private void submitRequest(String name, ApiMessage request) {
-    CompletableFuture<?> response = network.submitRequest(client, request).toCompletableFuture();
+  private void submitRequest(long nextVoters, String name, ApiMessage request) {
+    CompletableFuture<?> response =
+        network
+            .submitRequest(client, request)
+            .thenAccept(
+                reply -> {
+                  if (isVoterChangeDone(
+                      reply.data())) { // The claim of the commit follows the poll that answers the
+                    // request.
+                    environment
+                        .getProtocolExecutor()
+                        .execute(() -> environment.getObserver().reportVoterChange(nextVoters));
+                  }
+                })
+            .toCompletableFuture();
     environment.getObserver().reportRequest(name, CompletableFuture.anyOf(response, stopRequest));
+  }
+
+  private static boolean isVoterChangeDone(ApiMessage reply) {
+    return (reply instanceof AddRaftVoterResponseData added && added.errorCode() == 0)
+        || (reply instanceof RemoveRaftVoterResponseData removed && removed.errorCode() == 0);
   }
 
   @Override

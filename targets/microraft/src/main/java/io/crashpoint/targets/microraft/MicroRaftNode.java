@@ -6,6 +6,7 @@ import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.microraft.MembershipChangeMode;
 import io.microraft.Ordered;
@@ -31,6 +32,7 @@ final class MicroRaftNode implements TargetNode {
 
   private final NodeSettings settings;
   private final NodeObserver observer;
+  private final ClaimReporter reporter;
   private final JournaledStore store;
   private final RaftNode node;
   private final RaftState state;
@@ -39,7 +41,7 @@ final class MicroRaftNode implements TargetNode {
   MicroRaftNode(NodeEnvironment environment, long initialMembers) throws IOException {
     settings = environment.getSettings();
     observer = environment.getObserver();
-    ClaimReporter reporter = new ClaimReporter(environment);
+    reporter = new ClaimReporter(environment);
     SimulatedRuntime runtime = new SimulatedRuntime(environment, reporter);
     store = new JournaledStore(environment, reporter);
     RaftNode.RaftNodeBuilder builder =
@@ -175,16 +177,25 @@ final class MicroRaftNode implements TargetNode {
 
   private void changeMember(long candidates, MembershipChangeMode mode) {
     reportRequest(
-        "changeMembership",
-        node.changeMembership(
-            new Endpoint(Long.numberOfTrailingZeros(candidates)),
-            mode,
-            state.committedGroupMembers().getLogIndex()));
+            "changeMembership",
+            node.changeMembership(
+                new Endpoint(Long.numberOfTrailingZeros(candidates)),
+                mode,
+                state.committedGroupMembers().getLogIndex()))
+        .thenAccept(
+            members -> {
+              reporter.reportChanges();
+              observer.reportVoterChange(
+                  TraceConversions.convertMembers(members.getResult()).voters());
+            });
   }
 
   @Override
   public void requestSnapshot() {
-    reportRequest("takeSnapshot", node.takeSnapshot());
+    reportRequest("takeSnapshot", node.takeSnapshot())
+        .thenAccept(
+            result ->
+                observer.reportClaim(new Event.SnapshotAcknowledged(result.getCommitIndex())));
   }
 
   @Override

@@ -44,7 +44,11 @@ public final class MicroRaftTarget implements Target {
         Capability.BOUNDED_LOG,
         Capability.PROGRESS_WITH_MAJORITY,
         Capability.STEADY_STATE,
-        Capability.STALE_MESSAGES);
+        Capability.STALE_MESSAGES,
+        Capability.KEEPS_MEMBERS,
+        Capability.DEFINITE_REFUSALS,
+        Capability.DURABLE_SNAPSHOT_REQUESTS,
+        Capability.STOP_ENDS_WORK);
   }
 
   @Override

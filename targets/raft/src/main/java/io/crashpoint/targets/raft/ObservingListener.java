@@ -16,8 +16,6 @@ public class ObservingListener implements RaftListener {
   private final KeyValueStateMachine stateMachine;
   private boolean leading;
   private long commitIndex;
-  private long commitTerm;
-  private long snapshotIndex;
 
   public ObservingListener(NodeObserver observer, KeyValueStateMachine stateMachine) {
     this.observer = observer;
@@ -26,21 +24,16 @@ public class ObservingListener implements RaftListener {
 
   /**
    * Returns what reports the success of a snapshot request that is made now. That success promises
-   * that the committed entries are durable, which a snapshot's notice has normally claimed already.
+   * a durable snapshot of all that is committed now.
    */
   Runnable createSnapshotCallback() {
-    Event.LogDurable claim = new Event.LogDurable(commitIndex, commitTerm);
-    return () -> {
-      if (snapshotIndex < claim.index()) {
-        observer.reportClaim(claim);
-      }
-    };
+    Event.Claim claim = new Event.SnapshotAcknowledged(commitIndex);
+    return () -> observer.reportClaim(claim);
   }
 
   @Override
   public void onRecoveryFinished(RecoveredState state) {
-    SnapshotMetadata snapshot = state.snapshot();
-    snapshotIndex = snapshot == null ? 0 : snapshot.index();
+
     observer.reportRecovered(TraceConversions.convertState(state, stateMachine.getDigest()));
   }
 
@@ -78,7 +71,7 @@ public class ObservingListener implements RaftListener {
   @Override
   public void onCommitAdvanced(long index, long term) {
     commitIndex = index;
-    commitTerm = term;
+
     observer.reportClaim(new Event.Committed(index));
   }
 
@@ -90,7 +83,7 @@ public class ObservingListener implements RaftListener {
 
   @Override
   public void onSnapshotSaved(SnapshotMetadata metadata) {
-    snapshotIndex = Math.max(snapshotIndex, metadata.index());
+
     observer.reportClaim(new Event.SnapshotSaved(TraceConversions.convertMetadata(metadata)));
   }
 
@@ -101,7 +94,7 @@ public class ObservingListener implements RaftListener {
 
   @Override
   public void onInstallFinished(SnapshotMetadata metadata) {
-    snapshotIndex = Math.max(snapshotIndex, metadata.index());
+
     observer.reportClaim(
         new Event.InstallFinished(TraceConversions.convertMetadata(metadata), metadata.index()));
   }

@@ -6,6 +6,7 @@ import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.RaftSettings;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.FileLimit;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
@@ -25,11 +26,20 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /** Starts nodes of the Raft library inside the simulator. */
 public final class RaftTarget implements Target {
   /** The library creates this directory itself, so that its sync of the parent is tested too. */
   public static final String DIRECTORY_NAME = "data";
+
+  /** One snapshot, one transfer that its sender abandoned, and the files of a fixed size. */
+  private static final List<FileLimit> FILE_LIMITS =
+      List.of(
+          new FileLimit(".*/\\d+\\.snapshot", 1),
+          new FileLimit(".*/\\d+\\.snapshot\\.received\\.tmp", 1),
+          new FileLimit(".*/\\d+\\.(snapshot|log)\\.tmp", 0),
+          new FileLimit(Pattern.compile(".*/(hard-state|acknowledged-index)"), 2, 8192));
 
   private final boolean hasStorageStatus = hasLibraryClass("StorageStatus");
 
@@ -117,6 +127,11 @@ public final class RaftTarget implements Target {
         getInteger(settings, "retained_entries"),
         getInteger(settings, "segment_bytes"),
         /* segmentsOpen= */ false);
+  }
+
+  @Override
+  public List<FileLimit> getFileLimits(NodeSettings settings) {
+    return FILE_LIMITS;
   }
 
   @Override

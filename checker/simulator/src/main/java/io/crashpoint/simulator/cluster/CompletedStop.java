@@ -1,0 +1,106 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.WorkloadDriver;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.Event;
+
+/**
+ * A process whose library has completed a clean stop. It checks what the stop promises, and lets
+ * the process run on for a while, as a host does that outlives its node.
+ */
+final class CompletedStop {
+  private final RunContext context;
+  private final Cluster cluster;
+  private final ClusterNode node;
+  private final Incarnation process;
+  private final Runnable exit;
+
+  /** {@code exit} ends {@code process} without a failure, if it is still running. */
+  CompletedStop(
+      RunContext context, Cluster cluster, ClusterNode node, Incarnation process, Runnable exit) {
+    this.context = context;
+    this.cluster = cluster;
+    this.node = node;
+    this.process = process;
+    this.exit = exit;
+  }
+
+  /** Runs after the task that completed the stop. The process exits after {@code lingerMicros}. */
+  void checkCompletion(long lingerMicros) {
+    String pendingRequest = process.getPendingRequests().describeOldest();
+    if (pendingRequest != null) {
+      reportFailure(
+          Event.FailureKind.STALLED, pendingRequest + " before its stop ended", pendingRequest);
+    } else if (hasCapability(Capability.STOP_CLOSES_FILES)) {
+      requireClosedFiles();
+    }
+    if (lingerMicros > 0 && hasCapability(Capability.STOP_ENDS_WORK)) {
+      recordPrecondition(Precondition.HOST_OUTLIVES_NODE);
+    }
+    exitAt(context.queue().getNowMicros() + lingerMicros);
+  }
+
+  private void requireClosedFiles() {
+    recordPrecondition(Precondition.CLOSED_FILES_AT_STOP);
+    String problem = "the completed stop left a file open: ";
+    process.getDisk().listOpenPaths().stream()
+        .filter(path -> !path.startsWith(WorkloadDriver.KEY + "/"))
+        .findFirst()
+        .ifPresent(
+            path ->
+                reportFailure(
+                    Event.FailureKind.LEAKED,
+                    problem + path,
+                    problem + node.getRunningTarget().getFileRole(path)));
+  }
+
+  /** A check of progress ends every fault, and so this delay. */
+  private void exitAt(long exitMicros) {
+    long remainingMicros = exitMicros - context.queue().getNowMicros();
+    if (remainingMicros <= 0 || cluster.isSettling() || !process.isAlive()) {
+      exitProcess();
+    } else {
+      context
+          .queue()
+          .scheduleAfter(
+              Math.min(remainingMicros, context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL)),
+              () -> exitAt(exitMicros));
+    }
+  }
+
+  void exitProcess() {
+    exit.run();
+  }
+
+  /** Reports that the library did {@code action}, a verb phrase without indexes or node names. */
+  void reportAction(String action) {
+    if (hasCapability(Capability.STOP_ENDS_WORK)) {
+      String problem = "the node " + action + " after its stop had completed";
+      // The action belongs to a task of the node, which must end first.
+      context
+          .queue()
+          .scheduleAfter(
+              0, () -> reportFailure(Event.FailureKind.ACTIVE_AFTER_STOP, problem, problem));
+    }
+  }
+
+  private void reportFailure(Event.FailureKind kind, String reason, String site) {
+    if (process.isAlive()) {
+      node.handleFailure(kind, new FailureCause(reason, site));
+    }
+  }
+
+  private void recordPrecondition(Precondition precondition) {
+    node.getMembers()
+        .forEach(member -> member.getGroup().getValidator().recordPrecondition(precondition));
+  }
+
+  private boolean hasCapability(Capability capability) {
+    return node.getRunningTarget().getCapabilities().contains(capability);
+  }
+}

@@ -1,0 +1,109 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+
+/**
+ * Makes every membership request of a group, and enforces {@link Capability#KEEPS_MEMBERS}.
+ *
+ * <p>A request may take effect at any later time, and may be rolled back. So once a request could
+ * take a node's role away, nothing more is required of that node.
+ */
+public final class MembershipRequests {
+  private final RunContext context;
+  private final ConsensusGroup group;
+  private final boolean enforced;
+
+  /** The initial voters that every request has kept. */
+  private long requiredVoters;
+
+  /** The nodes that were never voters, nor named by a request other than {@link #addLearner}. */
+  private long unaffectedSpares;
+
+  /** Those of them that a saved configuration has had as learners. */
+  private long requiredLearners;
+
+  private long savedVoters;
+
+  MembershipRequests(RunContext context, ConsensusGroup group) {
+    this.context = context;
+    this.group = group;
+    enforced = context.target().getTarget().getCapabilities().contains(Capability.KEEPS_MEMBERS);
+    savedVoters = context.scenario().settings().getInitialVoters();
+    requiredVoters = savedVoters;
+    unaffectedSpares = ~savedVoters;
+    if (enforced) {
+      group.getTrace().addObserver(this::observeEvent);
+    }
+  }
+
+  public void changeVoters(ClusterNode leader, long voters) {
+    requiredVoters &= voters;
+    unaffectedSpares &= ~voters;
+    group.submitCall(leader, library -> library.changeVoters(voters));
+  }
+
+  public void addLearner(ClusterNode leader, int node) {
+    group.submitCall(leader, library -> library.addLearner(node));
+  }
+
+  /** The learner may be promoted before the request takes effect, and then leave as a voter. */
+  public void removeLearner(ClusterNode leader, int node) {
+    requiredVoters &= ~NodeSet.createSingleton(node);
+    unaffectedSpares &= ~NodeSet.createSingleton(node);
+    group.submitCall(leader, library -> library.removeLearner(node));
+  }
+
+  /** Asks {@code leader} to add those of {@code nodes} as learners that must remain voters. */
+  public void addVotersAsLearners(ClusterNode leader, long nodes) {
+    for (int voter : NodeSet.toArray(enforced ? nodes & requiredVoters : 0)) {
+      group.getValidator().recordPrecondition(Precondition.LEARNER_REQUEST_FOR_VOTER);
+      addLearner(leader, voter);
+    }
+  }
+
+  private void observeEvent(int node, Event event) {
+    if (!(event instanceof Event.Committed || event instanceof Event.ConfigurationApplied)) {
+      return;
+    }
+    Configuration saved = group.getValidator().getSavedConfiguration();
+    if (saved.equals(Configuration.EMPTY)) {
+      return;
+    }
+    requiredLearners &= unaffectedSpares;
+    if (saved.voters() != savedVoters && requiredLearners != 0) {
+      group.getValidator().recordPrecondition(Precondition.CHANGE_BESIDE_LEARNER);
+    }
+    reportRemoval(node, saved, "voter", requiredVoters & ~saved.voters());
+    reportRemoval(node, saved, "learner", requiredLearners & ~saved.learners());
+    savedVoters = saved.voters();
+    requiredVoters &= saved.voters();
+    requiredLearners = saved.learners() & unaffectedSpares;
+  }
+
+  private void reportRemoval(int node, Configuration saved, String role, long removedNodes) {
+    if (removedNodes == 0) {
+      return;
+    }
+    FailureCause cause =
+        new FailureCause(
+            "the saved configuration %s lacks the %s %s, which no request removed"
+                .formatted(saved, role, NodeSet.formatNodes(removedNodes)),
+            "a " + role + " was removed without a request");
+    // The event belongs to a task of the node, which must end first.
+    context
+        .queue()
+        .scheduleAfter(
+            0,
+            () ->
+                group
+                    .getCluster()
+                    .getNode(node)
+                    .failIncarnation(Event.FailureKind.REMOVED_MEMBER, incarnation -> cause));
+  }
+}
