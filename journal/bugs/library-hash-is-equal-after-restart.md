@@ -1,8 +1,8 @@
 # A library that stores an identity hash code passes
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug`
+- Test: `SaltedRecoveryIT`
 
 ## Symptom
 
@@ -15,6 +15,25 @@ All incarnations of a run have the same such hash codes and orders.
 
 ## Fix
 
-None. [The fix for workloads](identity-hash-is-equal-on-all-nodes.md) needs a class loader for each salt, because enums and dependencies keep
-hash codes in shared tables. Nodes in different loaders could not exchange a message as an object, or share coverage sites.
-Other orders for each incarnation would also change the schedules of stored findings.
+With `jvm.salted_recovery`, a run ends by recovering each node's disk in [the salted class loader](identity-hash-is-equal-on-all-nodes.md).
+Only bytes cross between the loaders, and a pass leaves the trace unchanged. If the model rejects that recovery and accepts the
+ordinary one, the node fails with `cannot-restart`.
+
+| Option | Result |
+|---|---|
+| Another salt for each incarnation, in one loader | A key that stores its hash code misses in a shared table, or in a message that is passed as an object: a false alarm |
+| Start nodes in the salted loader, and upgrade them | It also covers messages. But the run has no coverage, and a library that cannot be loaded twice makes it an error |
+| Recover the final disks in the salted loader | Chosen |
+
+The second loader costs CPU time once in each JVM. These are replays of three writes on JDK 25, three of each in turn, with a filled class cache:
+
+| Target | CPU seconds without the check | With it |
+|---|---|---|
+| `raft` | 1.51, 1.56, 1.50 | 1.56, 1.61, 1.61 |
+| `ratis` | 2.75, 2.43, 2.63 | 3.25, 3.28, 3.26 |
+| `kafka` | 2.86, 3.12, 3.04 | 3.86, 3.79, 3.72 |
+
+With an empty cache it took about 3 s more on Ratis. So only one generated run in 200 has the check, and most campaigns with `--fail-fast` end before it.
+Such a bug usually shows on every disk.
+
+Not covered: a hash code inside a message, a run with an upgrade, and a build that fails to load or escapes in the second loader. The node's log names the last.

@@ -28,8 +28,8 @@ public final class LoadedTarget implements Closeable {
   private final List<LoadedTarget> earlierBuilds;
 
   private final @Nullable Workload workload;
-  private final @Nullable LoadedTarget saltedCopy;
-  private @Nullable LoadedTarget instrumentedCopy;
+  private final LazyTarget saltedCopy;
+  private final LazyTarget instrumentedCopy;
 
   private LoadedTarget(
       TargetBundle bundle,
@@ -37,9 +37,10 @@ public final class LoadedTarget implements Closeable {
       LibraryCode libraryCode,
       Target target,
       @Nullable Workload workload,
-      @Nullable LoadedTarget saltedCopy,
+      LazyTarget saltedCopy,
       List<LoadedTarget> earlierBuilds) {
     this.saltedCopy = saltedCopy;
+    instrumentedCopy = new LazyTarget(() -> load(bundle, CoverageLevel.FULL, new RewrittenClasses()));
     this.bundle = bundle;
     this.workload = workload;
     this.earlierBuilds = earlierBuilds;
@@ -69,13 +70,17 @@ public final class LoadedTarget implements Closeable {
       TargetBundle bundle, CoverageLevel level, RewrittenClasses classes) {
     LoadedTarget build = loadBuild(bundle, level, classes);
     try {
+      if (build.workload != null) {
+        // Every run needs it, so a failure to load it is an error of the input.
+        var unused = build.getSaltedCopy();
+      }
       return new LoadedTarget(
           bundle,
           build.loader,
           build.libraryCode,
           build.target,
           build.workload,
-          build.workload == null ? null : loadSaltedCopy(bundle),
+          build.saltedCopy,
           bundle.listEarlierBundles().stream()
               .map(earlier -> load(earlier, CoverageLevel.NONE, new RewrittenClasses()))
               .toList());
@@ -107,7 +112,7 @@ public final class LoadedTarget implements Closeable {
                         new ServiceConfigurationError(
                             "its adapter has no META-INF/services/" + Target.class.getName())),
             loadWorkload(loader),
-            null,
+            new LazyTarget(() -> loadSaltedCopy(bundle)),
             List.of());
       } catch (ServiceConfigurationError | LinkageError error) {
         loader.close();
@@ -139,11 +144,18 @@ public final class LoadedTarget implements Closeable {
   }
 
   /**
-   * Returns a copy of this build, which must have a workload, in another class loader. Its code may
-   * run only in {@link RunState#callWithHashSalt}.
+   * Returns a copy of this build in another class loader. Its code may run only with a {@link
+   * RunState#getHashSalt salt}.
+   *
+   * @throws IllegalArgumentException if the build cannot be loaded twice
    */
   public LoadedTarget getSaltedCopy() {
-    return Objects.requireNonNull(saltedCopy);
+    return saltedCopy.getTarget();
+  }
+
+  /** Returns whether this is the result of {@link #getSaltedCopy}. */
+  public boolean isSalted() {
+    return loader.isSalted();
   }
 
   /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
@@ -153,11 +165,8 @@ public final class LoadedTarget implements Closeable {
   }
 
   /** Returns a second copy of this build with {@link CoverageLevel#FULL}, which runs slower. */
-  public synchronized LoadedTarget getInstrumentedCopy() {
-    if (instrumentedCopy == null) {
-      instrumentedCopy = load(bundle, CoverageLevel.FULL, new RewrittenClasses());
-    }
-    return instrumentedCopy;
+  public LoadedTarget getInstrumentedCopy() {
+    return instrumentedCopy.getTarget();
   }
 
   public List<Target> getEarlierTargets() {
@@ -212,13 +221,9 @@ public final class LoadedTarget implements Closeable {
   }
 
   @Override
-  public synchronized void close() {
-    if (instrumentedCopy != null) {
-      instrumentedCopy.close();
-    }
-    if (saltedCopy != null) {
-      saltedCopy.close();
-    }
+  public void close() {
+    instrumentedCopy.closeIfLoaded();
+    saltedCopy.closeIfLoaded();
     earlierBuilds.forEach(LoadedTarget::close);
     try {
       loader.close();

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox;
 
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.classes.ClassOrigin;
 import io.crashpoint.sandbox.concurrent.ProcessState;
@@ -68,6 +69,7 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
   private final AtomicInteger lastFieldsIndex = new AtomicInteger(ProcessState.INDEX);
   private final @Nullable RewriteCache cache;
   private final AtomicBoolean closed = new AtomicBoolean();
+  private final boolean isSalted = Sandbox.getCurrent().getRunState().getHashSalt() != 0;
 
   /**
    * A directory that exists on every simulated disk and has a parent. The paths of the jars differ
@@ -116,6 +118,11 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
             ? null
             : new RewriteCache(Path.of(cacheDirectory), settings, classes);
     JvmDefaults.acquireDefaults();
+  }
+
+  /** Returns whether this loader was created with a hash salt, which its classes must keep. */
+  boolean isSalted() {
+    return isSalted;
   }
 
   ThreadMode getThreadMode() {

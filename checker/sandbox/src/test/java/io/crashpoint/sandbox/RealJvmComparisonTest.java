@@ -98,6 +98,7 @@ class RealJvmComparisonTest {
         "useStateBesideVoidHelper",
         "useStateBesideRegistry",
         "readViewOfRegistry",
+        "sortSetByCapturedRegistry",
         "initializeInterfaceOfLambda",
         "readFieldOfSubclass"
       })
@@ -175,7 +176,6 @@ class RealJvmComparisonTest {
         "serializeHashMap",
         "findEqualListOfEnums",
         "copyTruncatedMapping",
-        "sortSetByCapturedRegistry",
         "advanceLoopInSynchronizingCallee"
       })
   void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
@@ -187,19 +187,6 @@ class RealJvmComparisonTest {
     Object actual =
         new FixtureNode(1).callMethod(threadedTarget, "DivergingLibrary." + methodName, "/");
     expectMismatch(methodName, actual, expected);
-  }
-
-  /** See journal/bugs/remaining-jdk-differences.md. Each load stands for another JVM. */
-  @Test
-  void failsToRepeatOrderOfPropertiesBecauseOfOpenBug(@TempDir Path home) throws Exception {
-    String methodName = "DivergingLibrary.listEnumKeysOfProperties";
-    try (LoadedTarget reloaded =
-        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
-      expectMismatch(
-          methodName,
-          new FixtureNode(1).callMethod(reloaded, methodName),
-          new FixtureNode(1).callMethod(threadedTarget, methodName));
-    }
   }
 
   @Test
@@ -260,6 +247,7 @@ class RealJvmComparisonTest {
   @ParameterizedTest
   @CsvSource({
     "deserializeMethodReference, InvalidObjectException",
+    "listEnumKeysOfProperties, identity hash codes",
     "recurseOnLargeStack, stackSize",
     "catchStackOverflow, stackSize"
   })
@@ -268,17 +256,6 @@ class RealJvmComparisonTest {
             () ->
                 new FixtureNode(1).callMethod(threadedTarget, "RareCallLibrary." + methodName, "/"))
         .hasMessageContainingAll("escapes the simulation", cause);
-  }
-
-  /** See journal/bugs/library-hash-is-equal-after-restart.md. */
-  @Test
-  void failsToVaryHashCodeOfEnumBecauseOfOpenBug() {
-    Object first =
-        new FixtureNode(1).callMethod(threadedTarget, "DivergingLibrary.hashEnumConstant");
-    Object second =
-        new FixtureNode(2).callMethod(threadedTarget, "DivergingLibrary.hashEnumConstant");
-    assertThatThrownBy(() -> assertThat(second).isNotEqualTo(first))
-        .isInstanceOf(AssertionError.class);
   }
 
   private static void expectMismatch(String methodName, Object actual, Object expected) {

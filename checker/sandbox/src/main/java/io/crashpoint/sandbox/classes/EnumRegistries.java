@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.classes;
 
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.VarInsnNode;
 import io.crashpoint.sandbox.runtime.Escapes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -127,20 +129,19 @@ public final class EnumRegistries {
   }
 
   /**
-   * Returns whether {@code access} loads the receiver of a method reference that becomes a
+   * Returns whether the value of {@code load} is the receiver of a method reference that becomes a
    * comparator, as in {@code Comparator.comparing(RANKS::get)}.
    */
-  private static boolean isCapturedByComparator(FieldInsnNode access) {
-    AbstractInsnNode next = access.getNext();
+  private static boolean isCapturedByComparator(AbstractInsnNode load, String descriptor) {
+    AbstractInsnNode next = load.getNext();
     while (next.getOpcode() == Opcodes.DUP
         || next.getOpcode() == Opcodes.POP
         || next.getOpcode() < 0
         || (next instanceof MethodInsnNode call && call.name.equals("requireNonNull"))) {
       next = next.getNext();
     }
-    if (access.getOpcode() != Opcodes.GETSTATIC
-        || !(next instanceof InvokeDynamicInsnNode reference)
-        || !reference.desc.startsWith("(" + access.desc + ")")) {
+    if (!(next instanceof InvokeDynamicInsnNode reference)
+        || !reference.desc.startsWith("(" + descriptor + ")")) {
       return false;
     }
     do {
@@ -177,11 +178,16 @@ public final class EnumRegistries {
     initializer.accept(copy);
     // A node's initializer gets its own copies of the shared fields, which no other method uses.
     // A comparator only reads, and outlives the initializer, so it gets the original.
-    for (AbstractInsnNode instruction : initializer.instructions.toArray()) {
-      if (instruction instanceof FieldInsnNode access
-          && access.owner.equals(className)
-          && sharedFields.names().contains(access.name)
-          && !isCapturedByComparator(access)) {
+    List<FieldInsnNode> accesses =
+        Stream.of(initializer.instructions.toArray())
+            .filter(FieldInsnNode.class::isInstance)
+            .map(FieldInsnNode.class::cast)
+            .filter(access -> access.owner.equals(className))
+            .filter(access -> sharedFields.names().contains(access.name))
+            .toList();
+    accesses.forEach(access -> replaceCapturedVariable(initializer.instructions, access));
+    for (FieldInsnNode access : accesses) {
+      if (access.getOpcode() != Opcodes.GETSTATIC || !isCapturedByComparator(access, access.desc)) {
         HolderAccesses.redirectToHolder(initializer.instructions, access, className);
       }
     }
@@ -200,6 +206,28 @@ public final class EnumRegistries {
       initializer.instructions.insert(escape.instructions);
     }
     return copy;
+  }
+
+  /** Gives the field of {@code access} to each comparator that captures a local copy of it. */
+  private static void replaceCapturedVariable(InsnList instructions, FieldInsnNode access) {
+    boolean isStore = access.getOpcode() == Opcodes.PUTSTATIC;
+    if ((isStore ? access.getPrevious() : access.getNext()) instanceof VarInsnNode copy
+        && copy.getOpcode() == (isStore ? Opcodes.ALOAD : Opcodes.ASTORE)
+        && Stream.of(instructions.toArray())
+                .filter(other -> other.getOpcode() == Opcodes.ASTORE)
+                .filter(store -> ((VarInsnNode) store).var == copy.var)
+                .count()
+            == 1) {
+      for (AbstractInsnNode instruction : instructions.toArray()) {
+        if (instruction instanceof VarInsnNode load
+            && load.getOpcode() == Opcodes.ALOAD
+            && load.var == copy.var
+            && isCapturedByComparator(load, access.desc)) {
+          instructions.set(
+              load, new FieldInsnNode(Opcodes.GETSTATIC, access.owner, access.name, access.desc));
+        }
+      }
+    }
   }
 
   private static Map<String, MethodNode> indexMethods(ClassNode outer, ClassNode nested) {

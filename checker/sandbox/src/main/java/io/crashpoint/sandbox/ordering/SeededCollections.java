@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.ordering;
 
+import io.crashpoint.sandbox.runtime.Escapes;
+import java.util.Properties;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
@@ -138,6 +140,17 @@ public final class SeededCollections {
   @Replaces(Map.class)
   public static Map<Object, Object> copyOf(Map<?, ?> map) {
     return ofEntries(map.entrySet().toArray(new Map.Entry<?, ?>[0]));
+  }
+
+  /** Reports an escape if the order of {@code properties}, which has a real table, is the JVM's. */
+  public static void checkOrder(Properties properties) {
+    // An override of keySet is the target's code, which this check must not run.
+    if (!Sandbox.isTargetClass(properties.getClass())
+        && properties.size() > 1
+        && properties.keySet().stream().anyMatch(HashCodes::hasIdentityHashCode)) {
+      Escapes.reportEscape(
+          "an iteration over Properties whose keys have identity hash codes; use a HashMap");
+    }
   }
 
   /** Returns the capacity that {@code HashMap.newHashMap} and {@code HashSet.newHashSet} choose. */

@@ -162,7 +162,11 @@ final class CallRewriter extends ClassVisitor {
     }
     MethodInsnNode call = new MethodInsnNode(opcode, owner, name, descriptor, ownerIsInterface);
     Consumer<MethodVisitor> sequentialCall = SequentialCalls.planCall(call);
-    return sequentialCall == null ? ImplicitArguments.planCall(call) : sequentialCall;
+    if (sequentialCall != null) {
+      return sequentialCall;
+    }
+    Consumer<MethodVisitor> iteration = HashingCalls.planIteration(call);
+    return iteration == null ? ImplicitArguments.planCall(call) : iteration;
   }
 
   static void emitRuntimeCall(MethodVisitor next, Class<?> owner, String name, String descriptor) {

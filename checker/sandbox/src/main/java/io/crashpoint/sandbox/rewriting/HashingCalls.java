@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import org.objectweb.asm.tree.MethodInsnNode;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.KeyHasher;
 import io.crashpoint.sandbox.ordering.SeededCollections;
@@ -64,6 +65,21 @@ final class HashingCalls {
       };
     }
     return null;
+  }
+
+  /** Checks the keys before a {@code call} that iterates over a {@link java.util.Properties}. */
+  static @Nullable Consumer<MethodVisitor> planIteration(MethodInsnNode call) {
+    if (call.getOpcode() != Opcodes.INVOKEVIRTUAL
+        || !call.owner.equals("java/util/Properties")
+        || !call.name.matches("keySet|entrySet|values|keys|elements|toString")) {
+      return null;
+    }
+    return next -> {
+      next.visitInsn(Opcodes.DUP);
+      CallRewriter.emitRuntimeCall(
+          next, SeededCollections.class, "checkOrder", "(Ljava/util/Properties;)V");
+      call.accept(next);
+    };
   }
 
   /** Replaces a call of {@code hashCode} whose result may depend on an identity hash code. */

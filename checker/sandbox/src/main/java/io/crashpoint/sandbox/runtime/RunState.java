@@ -89,6 +89,11 @@ public final class RunState {
     }
   }
 
+  /** Gives the rest of this run the salt of {@link #callWithHashSalt}. */
+  public void enableHashSalt() {
+    hashSalt = HASH_SALT;
+  }
+
   /** Returns the offered seed once, and otherwise 0. */
   public long takeHashSeed() {
     long hashSeed = offeredHashSeed;

@@ -14,5 +14,12 @@ public final class JvmSettings {
           "true | true true true false",
           "Executes the `assert` statements of the library, the adapter and the workload. One that fails stops its node.");
 
+  public static final Setting<Boolean> SALTED_RECOVERY =
+      GROUP.declareSetting(
+          "jvm.salted_recovery",
+          BOOLEAN,
+          "false",
+          "At the end, recovers each disk with other identity hash codes and hash orders. One generated run in 200 defaults to true.");
+
   private JvmSettings() {}
 }

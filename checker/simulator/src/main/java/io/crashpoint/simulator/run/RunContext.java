@@ -35,6 +35,9 @@ public record RunContext(
     sandbox
         .getRunState()
         .setAssertionsEnabled(scenario.settings().getValue(JvmSettings.ASSERTIONS));
+    if (target.isSalted()) {
+      sandbox.getRunState().enableHashSalt();
+    }
     return new RunContext(
         restrictClaims(target, scenario),
         scenario,

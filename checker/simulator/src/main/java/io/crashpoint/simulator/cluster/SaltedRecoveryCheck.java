@@ -1,0 +1,117 @@
+package io.crashpoint.simulator.cluster;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.model.Violation;
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.JvmSettings;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.NodeTime;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recovers each node's disk in a copy of the build with other identity hash codes and orders, as a
+ * real restart has. A simulated restart keeps them, because its classes stay loaded.
+ */
+public final class SaltedRecoveryCheck {
+  private static final String SITE = "its recovery depends on identity hash codes";
+
+  private final RunContext context;
+  private final TraceValidator validator;
+  private final ClusterNode node;
+  private final DiskImage image;
+
+  private SaltedRecoveryCheck(RunContext context, ConsensusGroup group, ClusterNode node) {
+    this.context = context;
+    this.node = node;
+    validator = group.getValidator();
+    image =
+        Objects.requireNonNull(node.findIncarnation())
+            .getDisk()
+            .captureState()
+            .createImage(DiskModel.PROCESS, Loss.NONE);
+  }
+
+  /** Runs the check between two tasks, if the scenario asks for it. A pass leaves no event. */
+  public static void checkNodes(RunContext context, ConsensusGroup group) {
+    if (!context.scenario().settings().getValue(JvmSettings.SALTED_RECOVERY)
+        || context.getSetting(ClusterSettings.UPGRADE_FROM) != 0) {
+      return;
+    }
+    for (ClusterNode node : group.getCluster().getNodes()) {
+      if (!context.queue().isHalted() && group.getAppliedCommandIndex(node) >= 0) {
+        new SaltedRecoveryCheck(context, group, node).checkNode();
+      }
+    }
+  }
+
+  private void checkNode() {
+    String problem;
+    try {
+      problem = findProblem(context.target()::getSaltedCopy);
+    } catch (IllegalArgumentException | IllegalStateException unloadable) {
+      // For example, a JVM loads a native library only once. That is no failure of the target.
+      node.writeLog("jvm.salted_recovery was skipped: " + unloadable.getMessage() + "\n");
+      return;
+    }
+    // A problem of both recoveries has another cause, which the search finds with a real crash.
+    if (problem != null && findProblem(context::target) == null) {
+      FailureCause cause =
+          new FailureCause(
+              "in a new process, with other identity hash codes and hash orders: " + problem, SITE);
+      node.getExits().killProcess();
+      node.failIncarnation(Event.FailureKind.THREW, incarnation -> cause);
+    }
+  }
+
+  /** Returns why the recovery by the target of {@code source} is wrong, or null. */
+  private @Nullable String findProblem(Supplier<LoadedTarget> source) {
+    IsolatedNode.Recovery recovery = probeRecovery(source);
+    if (recovery.state() == null) {
+      return Objects.requireNonNull(recovery.failure()).reason();
+    }
+    Violation violation =
+        validator
+            .checkRecovery(validator.captureObligation(node.getId()), recovery.state())
+            .violation();
+    return violation == null ? null : violation.message();
+  }
+
+  private IsolatedNode.Recovery probeRecovery(Supplier<LoadedTarget> source) {
+    Sandbox sandbox = context.sandbox();
+    Object runState = sandbox.saveRunState();
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    try {
+      // Only the first use of a copy loads it, which must not change this run's counters.
+      sandbox.resetRun();
+      LoadedTarget target = source.get();
+      thread.setContextClassLoader(target.getClassLoader());
+      return IsolatedNode.probeRecovery(
+          target,
+          node.getDeployment().getSetup().scenario(),
+          node.getId(),
+          image,
+          new FileRoles(target.getTarget()),
+          new NodeTime(
+              node.getIncarnationNumber() + 1,
+              context.queue().getNowMicros(),
+              node.getWallClockOffsetMillis()),
+          /* capturePoints= */ false);
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+      sandbox.resetRun();
+      sandbox.restoreRunState(runState);
+    }
+  }
+}
