@@ -1,8 +1,8 @@
 # A handled stack overflow in a thread with a stack of 2 MiB is an escape
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/caught-stack-overflow-is-escape/repro`
+- Test: `RealJvmComparisonTest.returnsResultOfRareCall`, `endOfNodeFreesLargeStack`
 
 ## Symptom
 
@@ -14,5 +14,8 @@ A thread catches `StackOverflowError`, as it would on a real JVM. The run is an 
 
 ## Fix
 
-Commit dd1117cd raised the limit to 4 MiB. That caused [a false alarm](recursion-within-stack-size-is-hang.md), and was undone.
-A larger actual stack would allow a higher limit, and was not tried.
+A thread that asks for more than 1 MiB runs on a platform thread of its own (`LargeStack`), with four times that size, like every other thread.
+Only an overflow in a thread that asked for over 64 MiB is still an escape.
+
+Raising the limit alone had caused [a false alarm](recursion-within-stack-size-is-hang.md). A larger stack for all threads was rejected by argument:
+a recursion that overflows a real default stack would pass, and each pooled thread that has overflowed keeps its whole stack in memory.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.reportsEscapeForRareCall`, with `catchStackOverflow`
+- Test: `RealJvmComparisonTest.returnsResultOfRareCall`, with `blockOnLargeStack`
 
 ## Symptom
 
@@ -16,4 +16,4 @@ which have more local variables and operands.
 ## Fix
 
 The limit is 1 MiB again, a quarter of the actual stack. The recursion is now an escape that names `stackSize`, and no violation; it still does not pass.
-The cost is that [a handled overflow](caught-stack-overflow-is-escape.md) above that limit is an escape again.
+The cost is that [a handled overflow](caught-stack-overflow-is-escape.md) above that limit was an escape again, until such threads got their own stacks.

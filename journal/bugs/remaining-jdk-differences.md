@@ -28,7 +28,7 @@ None for these:
 `returnsResultOfRareCall` tests five repaired cases: `SecureDirectoryStream`, interrupts in `Files.lines`, an overriding `close` after a channel's,
 and the monitors in a concatenated `StringBuffer` and in the iterator of a `Stack`.
 Two others are now escapes, which `reportsEscapeForRareCall` tests: a lambda that cannot be deserialized, and a stack overflow in a thread
-that asked for over 1 MiB. A real bug with either symptom is thus an error and no violation.
+that asked for over 64 MiB. A real bug with either symptom is thus an error and no violation.
 
 A comparator that captures an enum's registry through a local variable now gets the shared one (`initializesClassesOfEachNodeLikeRealJvm`).
 An iteration over `Properties` with enum keys is an escape. Through a variable of type `Map` it is not, and only the repeated runs detect its order.

@@ -190,6 +190,19 @@ class RealJvmComparisonTest {
   }
 
   @Test
+  void endOfNodeFreesLargeStack() throws InterruptedException {
+    FixtureNode node = new FixtureNode(1);
+    assertThat(node.callMethod(threadedTarget, "RareCallLibrary.leaveLargeStackBlocked"))
+        .isEqualTo("WAITING");
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().equals("crashpoint-large-stack")) {
+        thread.join();
+      }
+    }
+    assertThat(node.getLog()).isEmpty();
+  }
+
+  @Test
   void overwritesFreedBuffersWithConstant() {
     assertThat(
             new FixtureNode(1)
@@ -206,6 +219,9 @@ class RealJvmComparisonTest {
         "readLinesWhileInterrupted",
         "concatenateLockedBuffer",
         "iterateLockedStack",
+        "recurseOnLargeStack",
+        "catchStackOverflow",
+        "blockOnLargeStack",
         "freeSlice"
       })
   void returnsResultOfRareCall(String methodName, @TempDir Path directory) throws Exception {
@@ -248,8 +264,7 @@ class RealJvmComparisonTest {
   @CsvSource({
     "deserializeMethodReference, InvalidObjectException",
     "listEnumKeysOfProperties, identity hash codes",
-    "recurseOnLargeStack, stackSize",
-    "catchStackOverflow, stackSize"
+    "overflowHugeStack, stackSize"
   })
   void reportsEscapeForRareCall(String methodName, String cause) {
     assertThatThrownBy(

@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.concurrent;
 
+import io.crashpoint.sandbox.threads.LargeStack;
+import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.ScheduledThread;
@@ -21,7 +23,6 @@ public class SimulatedThread implements Runnable {
   public static final int MAX_PRIORITY = Thread.MAX_PRIORITY;
 
   private static final int MAX_NANOS = 999_999;
-  private static final long DEFAULT_STACK_BYTES = 1 << 20;
 
   /** Null if the thread was created outside a node, and so can never start. */
   final @Nullable ScheduledThread scheduled;
@@ -108,15 +109,12 @@ public class SimulatedThread implements Runnable {
     task = null;
   }
 
-  /**
-   * Reports an escape if {@code exception} may be due to the running thread's ignored stack size.
-   * The limit is below the actual stack size, because rewriting enlarges frames.
-   */
+  /** Reports an escape if {@code exception} may be due to the running thread's capped stack. */
   static void checkStackOverflow(Throwable exception) {
     if (exception instanceof StackOverflowError
-        && currentThread().stackSize > DEFAULT_STACK_BYTES) {
+        && currentThread().stackSize > LargeStack.MAX_REQUESTED_BYTES) {
       Escapes.reportEscape(
-          "a stack overflow in a thread whose stackSize is not simulated; limit the recursion");
+          "a stack overflow in a thread whose stackSize exceeds 64 MiB; limit the recursion");
     }
   }
 
@@ -176,7 +174,11 @@ public class SimulatedThread implements Runnable {
     }
     started = true;
     scheduled.setLibraryThread(this);
-    scheduler.startThread(scheduled, this::runToEnd);
+    scheduler.startThread(
+        scheduled,
+        stackSize > SandboxThread.DEFAULT_STACK_BYTES
+            ? () -> LargeStack.runOnLargeStack(scheduler.getCurrentThread(), this::runToEnd, stackSize)
+            : this::runToEnd);
   }
 
   private void runToEnd() {

@@ -1,7 +1,18 @@
 package io.crashpoint.sandbox.threads;
 
+import io.crashpoint.sandbox.runtime.ThreadMode;
+
 /** Gives each thread of one scheduler a stack. Both engines run threads in the same order. */
 interface Engine {
+  boolean HAS_CONTINUATIONS = ContinuationEngine.isAvailable();
+
+  static Engine create(ThreadScheduler scheduler, ThreadMode mode) {
+    return new LargeStack.ForwardingEngine(
+        HAS_CONTINUATIONS
+            ? new ContinuationEngine(scheduler)
+            : new PlatformEngine(scheduler, mode == ThreadMode.SIMULATED));
+  }
+
   /** Runs the threads that the scheduler selects, until it selects none. */
   void runThreads();
 

@@ -21,6 +21,9 @@ public final class SimulationThreads {
         LockSupport.getBlocker(simulationThread) instanceof PlatformEngine engine
             ? engine.getExecutingThread()
             : simulationThread;
+    if (thread != null && LockSupport.getBlocker(thread) instanceof LargeStack stack) {
+      thread = stack.getExecutingThread();
+    }
     return thread == null || SharedLocks.isWaiting(thread) ? null : thread;
   }
 

@@ -21,8 +21,6 @@ public final class ThreadScheduler implements NodeProcess {
   /** The timeout of a wait that has none. Longer timeouts than a year count as none too. */
   public static final long NO_TIMEOUT = TimeUnit.DAYS.toNanos(365);
 
-  private static final boolean HAS_CONTINUATIONS = ContinuationEngine.isAvailable();
-
   /** Linux's default timer slack. */
   private static final long MIN_TIMEOUT_MICROS = 50;
 
@@ -64,9 +62,7 @@ public final class ThreadScheduler implements NodeProcess {
     this.host = host;
     this.mode = mode;
     engine =
-        HAS_CONTINUATIONS
-            ? new ContinuationEngine(this)
-            : new PlatformEngine(this, mode == ThreadMode.SIMULATED);
+        Engine.create(this, mode);
     deadlocks = new Deadlocks(this, host, liveThreads);
   }
 
