@@ -16,6 +16,9 @@ final class StaticFieldTable {
   private final Set<Class<?>> failedTypes = new HashSet<>();
   private @Nullable StaticFields[] initializedFields = new StaticFields[0];
 
+  /** An index is unique in one class loader, but a node also runs the codec of another build. */
+  private final Map<Class<?>, StaticFields> collidingFields = new HashMap<>();
+
   private record Initialization(
       StaticFields fields, ScheduledThread thread, List<ScheduledThread> waiters) {}
 
@@ -25,6 +28,10 @@ final class StaticFieldTable {
 
   StaticFields getFields(int index, Class<?> type) {
     StaticFields fields = index < initializedFields.length ? initializedFields[index] : null;
+    if (fields != null && fields.getClass() == type) {
+      return fields;
+    }
+    fields = collidingFields.get(type);
     return fields == null ? initializeFields(index, type) : fields;
   }
 
@@ -66,7 +73,11 @@ final class StaticFieldTable {
     if (index >= initializedFields.length) {
       initializedFields = Arrays.copyOf(initializedFields, 2 * index + 1);
     }
-    initializedFields[index] = started.fields;
+    if (initializedFields[index] == null) {
+      initializedFields[index] = started.fields;
+    } else {
+      collidingFields.put(type, started.fields);
+    }
     return started.fields;
   }
 }
