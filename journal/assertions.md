@@ -26,11 +26,12 @@ Each ran the default campaign with seed 501 on JDK 25, for 1,500 runs or three m
 | Target | Runs | Assertion that failed | Cause |
 |---|---|---|---|
 | MicroRaft 0.9 | 1,500 | `RaftNodeImpl.applyLogEntries`, in 99 runs | The library's, M13: its public `takeSnapshot` breaks it on a candidate. Harmless in production |
+| The same, seed 502 | 600 | `InstallSnapshotRequestHandler.handleUnresponsiveEndpoint` | The library's, M14: a lambda reads the term too late |
 | jgroups-raft 1.1.6 | 885 | `CommitTable.Entry.assertInvariant` | The library's, J35: the next index falls below the match index |
 | SOFAJRaft 1.4.1 | 1,324 | `AppendEntriesRequestProcessor.getOrCreatePeerRequestContext` | The library's, S31: a shutdown between two lookups of the node |
 | Kafka 4.4.0 | 1,500 | None | |
 
-None came from the simulation or an adapter. None of the three was reproduced outside the simulator.
+None came from the simulation or an adapter. None was reproduced outside the simulator.
 
 Two shipped scripts for MicroRaft now meet an assertion before the symptom that they document. Both assertions state the same bug earlier
 (M7 in `RaftLog.getLogEntry`, M10 in `LeaderState.getFollowerState`), and the scripts set `jvm.assertions: false`.

@@ -1,5 +1,12 @@
 package io.crashpoint.cli;
 
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import io.crashpoint.trace.Event;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
@@ -26,6 +33,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ColdStartIT {
   private static final int THREAD_COUNT = 4;
 
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private record Trace(long digest, List<String> lines) {}
+
   @ParameterizedTest
   @ValueSource(strings = {"ratis", "sofajraft"})
   void parallelFirstRunsHaveTraceOfSingleRun(String targetName) throws Exception {
@@ -34,15 +46,13 @@ class ColdStartIT {
     try (Build build = Build.loadBuild(bundle)) {
       Scenario scenario =
           build.createScenario(ConfigReader.parse("test", "steps: [elect, {write: 3}]"));
-      long expectedDigest = computeDigest(build.target(), scenario);
+      Trace expected = recordTrace(build.target(), scenario);
       for (int index = 0; index < Integer.getInteger("crashpoint.loaderCount", 1); index++) {
         try (LoadedTarget target =
             LoadedTarget.load(bundle, build.target().getRewrittenClasses())) {
-          Callable<Long> run = () -> computeDigest(target, scenario);
-          for (Future<Long> digest : threads.invokeAll(Collections.nCopies(THREAD_COUNT, run))) {
-            assertThat(digest.get())
-                .as("a trace digest in loader %s", index)
-                .isEqualTo(expectedDigest);
+          Callable<Trace> run = () -> recordTrace(target, scenario);
+          for (Future<Trace> trace : threads.invokeAll(Collections.nCopies(THREAD_COUNT, run))) {
+            assertSameTrace(trace.get(), expected);
           }
         }
       }
@@ -51,7 +61,26 @@ class ColdStartIT {
     }
   }
 
-  private static long computeDigest(LoadedTarget target, Scenario scenario) {
-    return Simulation.runScenario(target, scenario, RunListener.NONE).traceDigest();
+  private void assertSameTrace(Trace actual, Trace expected) throws IOException {
+    if (actual.digest() != expected.digest()) {
+      Files.write(directory.resolve("actual.txt"), actual.lines());
+      Files.write(directory.resolve("expected.txt"), expected.lines());
+    }
+    assertThat(actual.digest())
+        .as("the trace digest; both traces are in %s", directory)
+        .isEqualTo(expected.digest());
+  }
+
+  private static Trace recordTrace(LoadedTarget target, Scenario scenario) {
+    List<String> lines = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          @Override
+          public void onEvent(
+              long timeMicros, int node, int incarnation, long sequence, Event event) {
+            lines.add(timeMicros + " " + node + " " + event);
+          }
+        };
+    return new Trace(Simulation.runScenario(target, scenario, listener).traceDigest(), lines);
   }
 }
