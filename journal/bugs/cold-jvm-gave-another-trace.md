@@ -1,6 +1,6 @@
 # Parallel runs in a cold JVM twice gave another trace
 
-- State: open
+- State: fixed
 - Found by: campaigns on [Ratis](../new-user-trial.md) and [SOFAJRaft](../sofajraft-and-jgroups-targets.md)
 - Test: `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft
 
@@ -15,7 +15,7 @@ gave exactly the wrong digest. For SOFAJRaft, a race in class initialization fit
 
 ## Fix
 
-Both races were removed. The bug counts as open because the cure for SOFAJRaft was not shown. A campaign repeats a sample of its runs, and replays
+Both races were removed. That this cured SOFAJRaft is not proven: the bug is closed because 1,040 cold runs since then had no other digest. A campaign repeats a sample of its runs, and replays
 each finding in a fresh JVM.
 
 An independent model tester failed to reproduce it with 24 cold campaigns. Different runs seldom reach a shared object together.
@@ -29,5 +29,7 @@ Four equal runs in a new class loader do, because they wait for the same classes
 | Without that lock | 17 | Ratis | 64 | 0 |
 | Unchanged, in 20 JVMs | 25 | Both | 320 | 0 |
 | Unchanged, in 50 JVMs, with a longer script | 17 | All five third-party targets | 600 | 0 |
+| That of 0.5.0, in 30 class loaders | 17 | Both | 120 | 0 |
 
 So the yield explains Ratis. One execution of `ColdStartIT` would often miss it; `-Dcrashpoint.loaderCount=50` repeats the race.
+If it fails, it keeps both traces. A campaign cannot: it stores only the digest of a run, so the first trace is gone when a repeat differs.

@@ -67,8 +67,9 @@ final class EscapingCalls {
 
   /** Returns whether the class {@code internalName} stands for one of the JDK. */
   static boolean isSubstitute(String internalName) {
-    return (internalName.startsWith(SANDBOX) && ApiClassLoader.isExposed(internalName.replace('/', '.')))
- || internalName.startsWith(Sandbox.RELOCATION_PREFIX);
+    return (internalName.startsWith(SANDBOX)
+            && ApiClassLoader.isExposed(internalName.replace('/', '.')))
+        || internalName.startsWith(Sandbox.RELOCATION_PREFIX);
   }
 
   /** Returns the escape of {@code call} with its remedy, or null. */

@@ -13,7 +13,6 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +39,8 @@ public final class LoadedTarget implements Closeable {
       LazyTarget saltedCopy,
       List<LoadedTarget> earlierBuilds) {
     this.saltedCopy = saltedCopy;
-    instrumentedCopy = new LazyTarget(() -> load(bundle, CoverageLevel.FULL, new RewrittenClasses()));
+    instrumentedCopy =
+        new LazyTarget(() -> load(bundle, CoverageLevel.FULL, new RewrittenClasses()));
     this.bundle = bundle;
     this.workload = workload;
     this.earlierBuilds = earlierBuilds;

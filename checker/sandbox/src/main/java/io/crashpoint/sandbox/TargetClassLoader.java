@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox;
 
-import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.classes.ClassOrigin;
 import io.crashpoint.sandbox.concurrent.ProcessState;
@@ -12,6 +11,7 @@ import io.crashpoint.sandbox.relocation.Relocation;
 import io.crashpoint.sandbox.rewriting.ClassRewriter;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.sandbox.runtime.JvmDefaults;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;

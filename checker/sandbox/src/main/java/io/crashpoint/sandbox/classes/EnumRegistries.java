@@ -1,7 +1,5 @@
 package io.crashpoint.sandbox.classes;
 
-import org.objectweb.asm.tree.InsnList;
-import org.objectweb.asm.tree.VarInsnNode;
 import io.crashpoint.sandbox.runtime.Escapes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,9 +19,11 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Recognizes the nested class in which the constants of an enum register themselves, because a

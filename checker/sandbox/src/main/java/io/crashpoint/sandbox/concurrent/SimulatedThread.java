@@ -1,9 +1,9 @@
 package io.crashpoint.sandbox.concurrent;
 
-import io.crashpoint.sandbox.threads.LargeStack;
-import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.SandboxThread;
+import io.crashpoint.sandbox.threads.LargeStack;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.threads.WaitKind;
@@ -177,7 +177,8 @@ public class SimulatedThread implements Runnable {
     scheduler.startThread(
         scheduled,
         stackSize > SandboxThread.DEFAULT_STACK_BYTES
-            ? () -> LargeStack.runOnLargeStack(scheduler.getCurrentThread(), this::runToEnd, stackSize)
+            ? () ->
+                LargeStack.runOnLargeStack(scheduler.getCurrentThread(), this::runToEnd, stackSize)
             : this::runToEnd);
   }
 

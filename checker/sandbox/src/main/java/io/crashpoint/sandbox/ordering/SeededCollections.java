@@ -1,7 +1,6 @@
 package io.crashpoint.sandbox.ordering;
 
 import io.crashpoint.sandbox.runtime.Escapes;
-import java.util.Properties;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
@@ -17,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collector;

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.rewriting;
 
-import org.objectweb.asm.tree.MethodInsnNode;
 import io.crashpoint.sandbox.ordering.HashCodes;
 import io.crashpoint.sandbox.ordering.KeyHasher;
 import io.crashpoint.sandbox.ordering.SeededCollections;
@@ -13,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Plans the rewriting of the calls that compute a hash code or create a hashed collection. */
 final class HashingCalls {

@@ -61,8 +61,7 @@ public final class ThreadScheduler implements NodeProcess {
   public ThreadScheduler(ThreadHost host, ThreadMode mode) {
     this.host = host;
     this.mode = mode;
-    engine =
-        Engine.create(this, mode);
+    engine = Engine.create(this, mode);
     deadlocks = new Deadlocks(this, host, liveThreads);
   }
 
