@@ -1,8 +1,9 @@
 # A `check` that cannot run any JVM leaves the earlier `pass` in place
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `known-bugs/early-jvm-exit-keeps-old-pass/repro`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass`
+- Test: `FailureStatusIT.aMissingJavaLeavesNoEarlierPass`, `OutputReuseIT.aCheckoutThatDoesNotBuildSupersedesTheReport`,
+  `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass`
 
 ## Symptom
 
@@ -14,9 +15,7 @@ Only the configuration says which files of the output directory are inputs, so t
 
 ## Fix
 
-In part. If `check` ends without a verdict, the start script runs `ReportArchiver` in a small JVM without the user's options.
-That covers a bad JVM option, a lack of memory, a killed JVM and a SIGTERM. An undecodable argument now archives the report too.
+The first action of the start script moves the three files that state a verdict to `superseded/`, before it looks for Java or builds. The
+second JVM that archived the report after a failure is deleted. [The decision](../output-directory.md) has the alternatives.
 
-The report stays if Java is missing, if a checkout does not build, or if SIGKILL or a power loss ends the script before the archiving.
-A rename of `summary.json` by the script would cover more. It was rejected: the script has no lock, and the last report would be whole
-in neither directory. A kill can always precede the first file call.
+A kill can still precede the script's first rename, as it can precede the command itself. The exit status then tells.

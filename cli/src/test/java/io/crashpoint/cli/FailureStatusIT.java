@@ -242,11 +242,11 @@ class FailureStatusIT {
         .runCommand("check", "--runs", 1, "--output", "out")
         .assertStatus(3);
 
-    assertArchived(launcher);
+    assertSuperseded(launcher);
   }
 
   @ParameterizedTest
-  @CsvSource({"kill -KILL $$, 137", "kill -TERM $PPID, 143"})
+  @CsvSource({"kill -KILL $$, 137", "kill -TERM $PPID, 143", "kill -KILL $PPID, 137"})
   void aSignalDuringTheStartLeavesNoEarlierPass(String killCommand, int expectedStatus)
       throws IOException {
     Launcher launcher = new Launcher(directory);
@@ -266,7 +266,19 @@ class FailureStatusIT {
         .runCommand("check", "--runs", 1, "--output=out")
         .assertStatus(expectedStatus);
 
-    assertArchived(launcher);
+    assertSuperseded(launcher);
+  }
+
+  @Test
+  void aMissingJavaLeavesNoEarlierPass() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.runCommand("check", "--runs", 1, "--output", "out").assertStatus(0);
+
+    new Launcher(directory, Map.of("JAVA_HOME", directory + "/missing"))
+        .runCommand("check", "--runs", 1, "--output", "out")
+        .assertStatus(3);
+
+    assertSuperseded(launcher);
   }
 
   @Test
@@ -279,13 +291,13 @@ class FailureStatusIT {
         .runProcess(List.of("bash", "-c", "\"$0\" check $'\\xff' --output out", program.toString()))
         .assertStatus(2);
 
-    assertArchived(launcher);
+    assertSuperseded(launcher);
   }
 
-  private void assertArchived(Launcher launcher) throws IOException {
+  private void assertSuperseded(Launcher launcher) throws IOException {
     assertThat(directory.resolve("out"))
         .isDirectoryNotContaining("glob:**/{summary.json,junit.xml,report.html}");
-    assertThat(launcher.readSummary("out/previous").get("verdict").asText()).isEqualTo("pass");
+    assertThat(launcher.readSummary("out/superseded").get("verdict").asText()).isEqualTo("pass");
   }
 
   /** The time until the limits apply depends on the machine, so this reads them from the JVM. */

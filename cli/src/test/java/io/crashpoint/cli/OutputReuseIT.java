@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The start of a campaign in an output directory that holds a finished report. */
@@ -68,41 +67,56 @@ class OutputReuseIT {
             .assertStatus(2);
 
     assertThat(result.errors()).contains("would replace its own input out/previous");
-    assertThat(directory.resolve("out/summary.json")).hasContent(SUMMARY);
+    assertThat(directory.resolve("out/superseded/summary.json")).hasContent(SUMMARY);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"--baseline=out/previous", "saved.yaml"})
-  void refusesAnInputThatAFailedCommandHasReplaced(String argument) throws IOException {
+  @Test
+  void refusesSavedFindingsThatItWouldReplace() throws IOException {
     writeReport();
     Files.writeString(directory.resolve("saved.yaml"), "saved_findings: out/previous/findings\n");
-    Launcher launcher = new Launcher(directory);
-    launcher.runCommand("check", "--unknown", "--output", "out").assertStatus(2);
 
     Launcher.Result result =
-        launcher.runCommand("check", argument, "--runs", 1, "--output", "out").assertStatus(2);
+        new Launcher(directory).runCommand("check", "saved.yaml", "--output=out").assertStatus(2);
 
     assertThat(result.errors()).contains("would replace its own input", "out/previous");
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "-Xmx1k, --baseline out/previous --output out, 3",
-    "-Xmx1k, --output out --baseline=out/previous, 3",
-    "-Xmx1k, --help --output out, 3",
-    "-Xmx1g, --unknown --baseline out/previous --output out, 2",
-    "-Xmx1g, missing.yaml --baseline out/previous --output out, 2"
-  })
-  void aFailureMovesNothingThatTheCommandWouldKeep(
-      String jvmOption, String arguments, int expectedStatus) throws IOException {
-    writeReport();
-
-    new Launcher(directory, Map.of("JAVA_OPTS", jvmOption))
-        .runCommand((Object[]) ("check " + arguments).split(" "))
-        .assertStatus(expectedStatus);
+  @Test
+  void helpMovesNothing() {
+    new Launcher(directory).runCommand("check", "--output", "out", "--help").assertStatus(0);
 
     assertThat(directory.resolve("out/summary.json")).hasContent(SUMMARY);
-    assertThat(directory.resolve("out")).isDirectoryNotContaining("glob:**/replaced-*");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"out", "other"})
+  void aSupersededReportIsStillABaseline(String outputDirectory) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("idle.yaml", BaselineChainIT.IDLE);
+    launcher.runCommand("check", "--unknown", "--output", "out").assertStatus(2);
+
+    launcher
+        .runCommand("check", "idle.yaml", "--baseline", "out", "--output", outputDirectory)
+        .assertStatus(0);
+
+    assertThat(directory.resolve(outputDirectory)).isDirectoryNotContaining("glob:**/superseded");
+  }
+
+  @Test
+  void aCheckoutThatDoesNotBuildSupersedesTheReport() {
+    String script =
+        """
+        mkdir -p bin cli/src/main/bin
+        ln -s "$(type -P false)" bin/mvn
+        cp "$0/crashpoint" . && cp "$0/cli/src/main/bin/crashpoint" cli/src/main/bin
+        PATH=$PWD/bin:$PATH ./crashpoint check --output out
+        """;
+
+    new Launcher(directory)
+        .runProcess(List.of("bash", "-c", script, Launcher.ROOT.toString()))
+        .assertStatus(3);
+
+    assertThat(directory.resolve("out/summary.json")).doesNotExist();
   }
 
   @Test
@@ -136,26 +150,18 @@ class OutputReuseIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"missing.yaml", "--unknown", "--seed", "--runs=x", "--baseline=missing"})
-  void refusedInputArchivesTheReport(String argument) {
+  @ValueSource(strings = {"missing.yaml", "--unknown", "--seed", "--runs=x"})
+  void refusedInputWithdrawsTheVerdictAndKeepsBothReports(String argument) throws IOException {
+    writeReport();
+
     new Launcher(directory)
         .runCommand("check", argument, "--output", "out", "--library", "out/" + JAR)
         .assertStatus(2);
 
     assertThat(directory.resolve("out/summary.json")).doesNotExist();
+    assertThat(directory.resolve("out/superseded/summary.json")).hasContent(SUMMARY);
     assertThat(directory.resolve("out/previous/summary.json")).hasContent(SUMMARY);
     assertThat(directory.resolve("out/previous").resolve(FINDING)).exists();
-    assertThat(directory.resolve("out").resolve(JAR)).exists();
-  }
-
-  @Test
-  void refusedInputDeletesNoFileThatMayBeAnInput() throws IOException {
-    writeReport();
-    new Launcher(directory)
-        .runCommand("check", "out/previous/" + FINDING, "--runs=x", "--output", "out")
-        .assertStatus(2);
-
-    assertThat(directory.resolve("out"))
-        .isDirectoryRecursivelyContaining("glob:**/replaced-*/previous/" + FINDING);
+    assertInputsExist();
   }
 }

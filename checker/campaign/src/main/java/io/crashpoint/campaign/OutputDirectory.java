@@ -89,21 +89,6 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
-  /**
-   * Does the same for a command that has failed before it knew its inputs. It deletes no file, and
-   * moves none if that would replace {@code baseline}.
-   */
-  public void archiveWithUnknownInputs(@Nullable Path baseline) throws IOException {
-    if (lock != null) {
-      ReportArchive.archiveWithUnknownInputs(path, baseline, backupDirectory);
-    }
-  }
-
-  /** Refuses a directory among {@code inputPaths} whose content each archiving replaces. */
-  public void rejectArchivedInputs(Collection<Path> inputPaths) throws IOException {
-    ReportArchive.rejectArchivedInputs(path, inputPaths);
-  }
-
   /** Keeps other campaigns out after {@link #close}, for as long as {@code process} runs. */
   public void reserveFor(ProcessHandle process) throws IOException {
     Objects.requireNonNull(lock).reserveFor(process);
@@ -112,6 +97,11 @@ public final class OutputDirectory implements Closeable {
   /** Returns the directory of finding files in the output directory {@code path}. */
   public static Path locateFindings(Path path) {
     return path.resolve(FINDINGS);
+  }
+
+  /** Returns the summary of the last campaign in {@code path}, which a later one may supersede. */
+  public static Path locateSummary(Path path) {
+    return FileManifest.locateFile(path, SUMMARY);
   }
 
   /**
@@ -123,7 +113,7 @@ public final class OutputDirectory implements Closeable {
     boolean moved =
         Files.exists(baseline)
             && Files.exists(previous.resolve(SUMMARY))
-            && !Files.exists(output.resolve(SUMMARY))
+            && !Files.exists(locateSummary(output))
             && Files.isSameFile(baseline, output);
     return moved ? previous : baseline;
   }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,9 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Moves the last finished report of an output directory to previous/.
  *
- * <p>A directory holds a whole report exactly while it has summary.json, so that file is removed
- * first and written last. The report is copied before any of its files is moved. After a crash at
- * any point, one of the two directories thus holds all of it, and every step can be repeated.
+ * <p>A directory holds a whole report exactly while it has summary.json, superseded or not, so that
+ * file is removed first and written last. The report is copied before any of its files is moved.
+ * After a crash at any point, one of the two directories thus holds all of it, and every step can
+ * be repeated.
  */
 final class ReportArchive {
   static final String PREVIOUS = "previous";
@@ -78,37 +78,6 @@ final class ReportArchive {
     transferReport(directory, names, excludeInputs(directory, names, realInputs));
   }
 
-  /**
-   * Moves a finished report for a command whose inputs are unknown. Any finding or jar may be one,
-   * so those also stay, and the report in previous/ moves to {@code backupDirectory}.
-   */
-  static void archiveWithUnknownInputs(
-      Path directory, @Nullable Path baseline, Path backupDirectory) throws IOException {
-    List<String> names = listFinishedReport(directory, new FileManifest(directory));
-    Path previous = directory.resolve(PREVIOUS);
-    if (names.isEmpty() || isInput(previous, findRealPaths(Stream.ofNullable(baseline).toList()))) {
-      return;
-    }
-    for (String name : listReportNames(previous, new FileManifest(previous), names)) {
-      if (Files.exists(previous.resolve(name), LinkOption.NOFOLLOW_LINKS)) {
-        DurableFiles.moveFile(
-            previous.resolve(name), backupDirectory.resolve(PREVIOUS).resolve(name));
-      }
-    }
-    transferReport(directory, names, names.stream().filter(REPORT_NAMES::contains).toList());
-  }
-
-  /**
-   * Refuses previous/ and its findings/ among {@code inputPaths}, even if no report would replace
-   * them now: a failed command may already have done so.
-   */
-  static void rejectArchivedInputs(Path directory, Collection<Path> inputPaths) throws IOException {
-    Set<Path> realInputs = findRealPaths(inputPaths);
-    Path previous = directory.resolve(PREVIOUS);
-    rejectReplacedInput(previous, realInputs);
-    rejectReplacedInput(OutputDirectory.locateFindings(previous), realInputs);
-  }
-
   /** Copies the files {@code names} to previous/, and then removes {@code movedNames}. */
   private static void transferReport(Path directory, List<String> names, List<String> movedNames)
       throws IOException {
@@ -116,12 +85,12 @@ final class ReportArchive {
     new FileManifest(directory).writeTo(previous);
     for (int index = names.size() - 1; index >= 0; index--) {
       String name = names.get(index);
-      try (InputStream content = Files.newInputStream(directory.resolve(name))) {
+      try (InputStream content = Files.newInputStream(FileManifest.locateFile(directory, name))) {
         DurableFiles.writeFile(previous.resolve(name), content, FileManifest.TEMPORARY_NAME);
       }
     }
     for (String name : movedNames) {
-      DurableFiles.moveFile(directory.resolve(name), previous.resolve(name));
+      DurableFiles.moveFile(FileManifest.locateFile(directory, name), previous.resolve(name));
     }
   }
 
@@ -171,7 +140,7 @@ final class ReportArchive {
       throws IOException {
     boolean listed = manifest.isUnmodified(OutputDirectory.SUMMARY);
     // The report of an earlier release, or a partial copy of one, has no manifest.
-    String buildId = listed ? null : readBuildId(directory.resolve(OutputDirectory.SUMMARY));
+    String buildId = listed ? null : readBuildId(OutputDirectory.locateSummary(directory));
     if (!listed && buildId == null) {
       return List.of();
     }
@@ -183,7 +152,7 @@ final class ReportArchive {
       boolean isBaselineInput =
           manifest.listNames().contains(name)
               && (name.startsWith(OutputDirectory.FINDINGS) || name.equals(CorpusFile.NAME));
-      if (Files.isRegularFile(directory.resolve(name))
+      if (Files.isRegularFile(FileManifest.locateFile(directory, name))
           && (!listed || isBaselineInput || manifest.isUnmodified(name))) {
         names.add(name);
       }

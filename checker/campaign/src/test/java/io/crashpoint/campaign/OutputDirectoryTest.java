@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.crashpoint.campaign.output.DurableFiles;
+import io.crashpoint.campaign.output.FileManifest;
 import io.crashpoint.disk.CallInterceptor;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -199,6 +201,11 @@ class OutputDirectoryTest {
       writeForeignFile(output.resolve(name), name);
     }
     states.clear();
+    // The start script does this, without a sync.
+    Path superseded = Files.createDirectory(output.resolve(FileManifest.SUPERSEDED));
+    for (String name : List.of("summary.json", "junit.xml", "report.html")) {
+      Files.move(output.resolve(name), superseded.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+    }
     runCampaign(output, "third", NAMES);
     states.add(disk.get().captureState());
 
@@ -247,7 +254,9 @@ class OutputDirectoryTest {
     Path baseline = OutputDirectory.locateBaseline(path, path);
     String content = Files.readString(baseline.resolve("runs.ndjson")).strip();
     for (String name : NAMES) {
-      assertThat(Files.readString(baseline.resolve(name))).as(name).isEqualTo(content);
+      assertThat(Files.readString(FileManifest.locateFile(baseline, name)))
+          .as(name)
+          .isEqualTo(content);
     }
     return content;
   }

@@ -2,6 +2,7 @@ package io.crashpoint.campaign.finding;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crashpoint.campaign.output.FileManifest;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.SummaryWriter;
@@ -55,7 +56,7 @@ public record FindingFile(String path, String id, String group, String text, boo
    * earlier findings that are not fixed, unless the user has deleted their files.
    */
   static List<FindingFile> readBaseline(Path baseline, String target) {
-    Path summaryFile = baseline.resolve("summary.json");
+    Path summaryFile = FileManifest.locateFile(baseline, "summary.json");
     JsonNode summary;
     try {
       summary = new ObjectMapper().readTree(Files.readString(summaryFile));

@@ -25,6 +25,9 @@ public final class FileManifest {
   /** A file has this name until it is complete. */
   public static final String TEMPORARY_NAME = "crashpoint.partial";
 
+  /** Where the start script moves the files that state a verdict, before it starts a JVM. */
+  public static final String SUPERSEDED = "superseded";
+
   private static final String FILE_NAME = "crashpoint.manifest";
   private static final String VERSION_KEY = "version";
   private static final String VERSION = "1";
@@ -63,6 +66,14 @@ public final class FileManifest {
     return directory.resolve(name);
   }
 
+  /** Returns the file {@code name} of the report in {@code directory}, which need not exist. */
+  public static Path locateFile(Path directory, String name) {
+    Path superseded = directory.resolve(SUPERSEDED).resolve(name);
+    return Files.exists(superseded) && !Files.exists(directory.resolve(name))
+        ? superseded
+        : directory.resolve(name);
+  }
+
   /** Returns the relative path of each listed file, which need not exist. */
   public Set<String> listNames() {
     return checksumsByName.stringPropertyNames();
@@ -71,10 +82,11 @@ public final class FileManifest {
   /** Returns whether the file {@code name} exists, and is what a campaign wrote. */
   public boolean isUnmodified(String name) throws IOException {
     String expected = checksumsByName.getProperty(name);
+    Path file = locateFile(directory, name);
     return expected != null
-        && Files.isRegularFile(directory.resolve(name))
+        && Files.isRegularFile(file)
         && (expected.equals(GROWING)
-            || expected.equals(computeChecksum(Files.newInputStream(directory.resolve(name)))));
+            || expected.equals(computeChecksum(Files.newInputStream(file))));
   }
 
   /** Lists {@code name} with {@code content}, and closes that stream. */
@@ -114,7 +126,7 @@ public final class FileManifest {
    */
   public void removeFiles(List<String> names, Path backupDirectory) throws IOException {
     for (String name : names) {
-      Path file = directory.resolve(name);
+      Path file = locateFile(directory, name);
       if (isUnmodified(name)) {
         DurableFiles.deleteFile(file);
       } else if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
@@ -125,6 +137,7 @@ public final class FileManifest {
       Files.deleteIfExists(directory.resolve(name).resolveSibling(TEMPORARY_NAME));
       deleteEmptyParents(directory.getFileSystem().getPath(name));
     }
+    deleteEmptyParents(directory.getFileSystem().getPath(SUPERSEDED, FILE_NAME));
     DurableFiles.deleteFile(directory.resolve(FILE_NAME));
     checksumsByName.clear();
   }
