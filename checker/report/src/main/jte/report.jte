@@ -20,7 +20,7 @@
   @if(report.hasMutedFinding())<p id="mute-warning">${CampaignReport.MUTE_WARNING} <a href="#mutes">Mutes</a></p>@endif
   <dl class="facts" id="inputs">
     <dt>library</dt><dd><b>${report.campaign().target()}</b>: ${String.join(", ", report.provenance().libraryJarNames())}
-      <span class="note">build <code>${report.campaign().buildId()}</code></span></dd>
+      <span class="note">build <code>${report.campaign().buildId()}</code>${report.provenance().describeEmulation()}</span></dd>
     <dt>configuration</dt><dd>${java.util.Objects.toString(report.commands().configFile(), "the default campaign")},
       seed ${report.campaign().config().getLong(Option.SEED)}</dd>
     <dt>baseline</dt><dd>${java.util.Objects.toString(report.provenance().baselineDirectory(), "none")}</dd>

@@ -19,7 +19,7 @@ class RocksDbWorkloadIT {
   @Test
   void findsThatFamiliesAreFlushedSeparately() {
     assertThat(checkWorkload().assertStatus(1).output())
-        .contains("violation[wrong-workload-state]", "after open");
+        .contains("violation[wrong-workload-state]", "after open", ", with RocksDB emulated");
   }
 
   @Test

@@ -110,7 +110,8 @@ public final class InputReader {
                 "crashpoint",
                 null,
                 SavedBuilds.listTargetArguments(build, Path.of("")),
-                request.commands().systemProperties())),
+                request.commands().systemProperties()),
+            build.target().isRocksDbEmulated()),
         request.findingsDirectory());
   }
 

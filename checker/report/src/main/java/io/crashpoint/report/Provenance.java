@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
 public record Provenance(
     List<String> libraryJarNames,
     @Nullable Path baselineDirectory,
-    ReplayCommands portableCommands) {
+    ReplayCommands portableCommands,
+    boolean rocksDbEmulated) {
+  /** Returns a phrase that follows the name of the build, or an empty one. */
+  public String describeEmulation() {
+    return rocksDbEmulated ? ", with RocksDB emulated" : "";
+  }
+
   /** Returns the command that replays {@code findingFile} from within the output directory. */
   public String formatPortableCommand(Path findingFile) {
     Path file = findingFile.toAbsolutePath();

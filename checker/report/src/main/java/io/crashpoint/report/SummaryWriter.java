@@ -61,6 +61,7 @@ public final class SummaryWriter {
             .put("campaign_digest", RunResult.formatDigest(totals.getCampaignDigest()))
             .put("target", report.campaign().target())
             .put("build", report.campaign().buildId())
+            .put("rocksdb_emulated", report.provenance().rocksDbEmulated())
             .put("cpu_seconds", report.usage().cpuSeconds())
             .put("search_cpu_seconds", report.usage().searchCpuSeconds())
             .put("run_cpu_seconds", totals.getRunCpuNanos() / 1e9)

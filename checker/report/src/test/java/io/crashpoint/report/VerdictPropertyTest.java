@@ -217,7 +217,7 @@ class VerdictPropertyTest {
         baseline,
         List.of(TotalsChecks.checkRuns("runs", totals)),
         commands,
-        new Provenance(List.of(), null, commands),
+        new Provenance(List.of(), null, commands, false),
         new Usage(0, 0, 0, 0),
         TIME,
         null,

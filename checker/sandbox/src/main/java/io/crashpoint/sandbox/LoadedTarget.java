@@ -12,9 +12,11 @@ import io.crashpoint.target.workload.Workload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A target in its own class loader. One instance serves every run and every thread. */
@@ -229,6 +231,16 @@ public final class LoadedTarget implements Closeable {
       loader.close();
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns whether the bundle has rocksdbjni, and its native methods are replaced. */
+  public boolean isRocksDbEmulated() {
+    try {
+      return Stream.of(loader.loadClass("org.rocksdb.RocksDB").getDeclaredMethods())
+          .noneMatch(method -> Modifier.isNative(method.getModifiers()));
+    } catch (ClassNotFoundException exception) {
+      return false;
     }
   }
 }

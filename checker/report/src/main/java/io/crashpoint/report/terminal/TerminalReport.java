@@ -58,7 +58,12 @@ public final class TerminalReport {
   private static List<String> formatCountLines(CampaignReport report) {
     CampaignTotals totals = report.totals();
     List<String> lines = new ArrayList<>();
-    lines.add("build         " + report.campaign().target() + " " + report.campaign().buildId());
+    lines.add(
+        "build         "
+            + report.campaign().target()
+            + " "
+            + report.campaign().buildId()
+            + report.provenance().describeEmulation());
     lines.add(
         "runs          "
             + Formats.formatNumber(totals.getCompletedCount())
