@@ -106,9 +106,19 @@ test("a finished campaign shows its verdict and report on every coordinator", as
     await page.getByText(id).click();
     assert.deepEqual(await page.locator("#verdict, #state, #runs").allTextContents(), ["pass", "finished", "20 of 20"]);
   }
+  assert.match(await page.innerText("#attach"), new RegExp(`check --attach ${id}`));
   await saveScreenshots("finished");
   await page.getByText("Open the report").click();
   assert.match(await page.innerText("h1"), /pass.*20 runs/is);
+
+  await page.goto(urls[0]);
+  await page.getByText("Filter").click();
+  for (const [filter, pattern] of [["RAFT", /target raft · build \w+[^]*submitted \d{4}-\d\d-\d\d/], ['"><img id=injected>', /^No campaign matches/]]) {
+    await page.getByLabel("filter").fill(filter);
+    await Promise.all([page.waitForURL((url) => url.searchParams.get("filter") === filter), page.keyboard.press("Enter")]);
+    assert.match(await page.innerText("main"), pattern);
+    assert.equal(await page.locator("#injected").count(), 0);
+  }
 });
 
 test("a time-limited campaign gets its verdict without its client, and its markup stays text", async () => {
@@ -159,6 +169,7 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   worker.child.kill("SIGSTOP");
   await waitForText(url, "#stall", /No worker .* is in contact/);
   assert.deepEqual(await page.locator("#state, #rate, #workers, #time-left").allTextContents(), ["stalled", "0.0", "0 of 0", "unknown"]);
+  assert.match(await page.innerText("#oldest-task"), /oldest open task is (task|merge) \d+\. It started \d+ s ago/);
   await saveScreenshots("stalled");
   const stalledRuns = await page.textContent("#runs");
   await page.goto(urls[0]);
@@ -181,4 +192,5 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   await waitForReloadedText(campaignPage, "#stop-cause", /was cancelled/);
   await campaignPage.close();
   assert.equal(await check.exit, 3, check.output);
+  assert.match(check.output, /^error: campaign \w+ has no verdict: it was cancelled$/m);
 });

@@ -117,9 +117,7 @@ final class PostgresLedgerCheck {
         Connection blocking =
             DriverManager.getConnection(store.readUrl() + "&ApplicationName=other")) {
       transferring.createStatement().execute("BEGIN");
-      blocking
-          .createStatement()
-          .execute("BEGIN; " + ledger.database().getDialect().exclusiveLock());
+      blocking.createStatement().execute("BEGIN; " + ledger.database().getLockQuery());
       Future<?> waiter =
           startCall(() -> ledger.database().runLockedTransaction(transaction -> true));
       TestFleet.waitUntil(

@@ -30,10 +30,10 @@ public final class ArtifactTable {
     database.runTransaction(
         transaction ->
             transaction.executeUpdate(
-                "INSERT INTO artifact VALUES (?, ?, %s) ON CONFLICT (hash) DO UPDATE SET uploaded_at = excluded.uploaded_at"
-                    .formatted(database.getDialect().currentMillis()),
+                "INSERT INTO artifact VALUES (?, ?, ?) ON CONFLICT (hash) DO UPDATE SET uploaded_at = excluded.uploaded_at",
                 hash,
-                content));
+                content,
+                transaction.getTimeMillis()));
     return hash;
   }
 
@@ -51,8 +51,8 @@ public final class ArtifactTable {
     return database.runTransaction(
         transaction ->
             transaction.executeUpdate(
-                    "UPDATE artifact SET uploaded_at = %s WHERE hash = ?"
-                        .formatted(database.getDialect().currentMillis()),
+                    "UPDATE artifact SET uploaded_at = ? WHERE hash = ?",
+                    transaction.getTimeMillis(),
                     hash)
                 > 0);
   }

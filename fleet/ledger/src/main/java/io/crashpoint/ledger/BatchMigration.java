@@ -39,7 +39,7 @@ final class BatchMigration {
     this.id = id;
   }
 
-  static void convertCampaigns(Transaction transaction, String currentMillis) throws SQLException {
+  static void convertCampaigns(Transaction transaction) throws SQLException {
     // The retention period starts now, so that an upgrade deletes nothing.
     transaction.executeUpdate(
         """
@@ -49,7 +49,7 @@ final class BatchMigration {
           created_at, CASE reported WHEN 1 THEN %s END, ?, ?
         FROM batch_campaign
         """
-            .formatted(currentMillis),
+            .formatted(transaction.getTimeMillis()),
         new byte[0],
         Codec.encodeValue(new CampaignSchedule()));
     transaction.executeUpdate(

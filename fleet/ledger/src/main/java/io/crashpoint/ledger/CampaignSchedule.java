@@ -12,10 +12,19 @@ import org.jspecify.annotations.Nullable;
  * The scheduler's variables for one campaign, which are stored as one value. Times are in {@link
  * #servedMillis}.
  */
-// Schema versions 4 and 5 stored these properties.
-@JsonIgnoreProperties({"served", "acceptsContinuations", "faultyWorkerIds"})
+// Schema versions 4 to 7 stored these properties.
+@JsonIgnoreProperties({
+  "served",
+  "acceptsContinuations",
+  "faultyWorkerIds",
+  "runsPerSecond",
+  "sampleMillis",
+  "sampleRunCount"
+})
 final class CampaignSchedule {
-  private static final long RATE_WINDOW_MILLIS = 10_000;
+  /** Longer than the interval between two heartbeats. */
+  private static final long EXECUTION_TIMEOUT_MILLIS = 5_000;
+
   private static final long FAULT_BACKOFF_MILLIS = 30_000;
 
   /** The time for which workers have reported that they executed its tasks. */
@@ -66,9 +75,7 @@ final class CampaignSchedule {
   boolean mergeDue;
 
   long retriedTaskCount;
-  double runsPerSecond;
-  private long sampleMillis;
-  private long sampleRunCount;
+  ProgressHistory history = new ProgressHistory();
 
   boolean hasSearchEnded() {
     return searchEndMillis >= 0;
@@ -90,14 +97,8 @@ final class CampaignSchedule {
     return new Revision(outcomeCount + mergeCount, lastResult);
   }
 
-  void updateRate(long runCount) {
-    long windowMillis = servedMillis - sampleMillis;
-    if (sampleMillis == 0 || windowMillis >= RATE_WINDOW_MILLIS) {
-      runsPerSecond = 1e3 * (runCount - sampleRunCount) / Math.max(1, windowMillis);
-    }
-    if (windowMillis >= RATE_WINDOW_MILLIS) {
-      sampleMillis = servedMillis;
-      sampleRunCount = runCount;
-    }
+  /** Returns whether a worker has lately reported that it executes one of the tasks. */
+  boolean isExecuting(long clockMillis) {
+    return clockMillis - servedAt < EXECUTION_TIMEOUT_MILLIS;
   }
 }

@@ -7,19 +7,20 @@ import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.TaskKey;
-import io.crashpoint.task.CampaignOutcome;
-import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.Submission;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
 /** Creates, lists, stops and deletes campaigns. */
 public final class CampaignTable {
+
+  /** The most campaigns that {@link #listCampaigns} returns. */
+  public static final int PAGE_SIZE = 100;
 
   private static final int DELETED_TASKS_PER_TRANSACTION = 2_000;
   private static final int DELETED_ARTIFACTS_PER_TRANSACTION = 20;
@@ -34,17 +35,9 @@ public final class CampaignTable {
   record StringMap(Map<String, String> values) {}
 
   private final Database database;
-  private final String currentMillis;
-
-  /** Only a cycle expires workers, so those of a build without a recent one must not count. */
-  private final String recentCycleCondition;
 
   CampaignTable(Database database) {
     this.database = database;
-    currentMillis = database.getDialect().currentMillis();
-    recentCycleCondition =
-        "checker_id IN (SELECT checker_id FROM clock WHERE ticked_at > %s - %s)"
-            .formatted(currentMillis, WorkerTable.CONTACT_TIMEOUT_MILLIS);
   }
 
   /**
@@ -57,19 +50,22 @@ public final class CampaignTable {
     Duration timeLimit = submission.timeLimit();
     return database.runLockedTransaction(
         transaction -> {
-          // The update makes the commit wait until a standby has the campaign.
           Optional<String> existing =
               transaction.queryFirst(
                   """
-          UPDATE campaign SET priority = priority
+          SELECT id FROM campaign
           WHERE id = ? OR (submission_key = ? AND checker_id = ? AND reported_at IS NULL AND state <> 'ROLLED_BACK')
-          RETURNING id
+          ORDER BY id <> ?, id LIMIT 1
           """,
                   row -> row.getString(1),
                   id,
                   submission.key(),
-                  checkerId);
+                  checkerId,
+                  id);
           if (existing.isPresent()) {
+            // The update makes the commit wait until a standby has the campaign.
+            transaction.executeUpdate(
+                "UPDATE campaign SET priority = priority WHERE id = ?", existing.get());
             return existing.get();
           }
           transaction.executeUpdate(
@@ -77,7 +73,7 @@ public final class CampaignTable {
           INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties)
           VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?, ?)
           """
-                  .formatted(currentMillis),
+                  .formatted(transaction.getTimeMillis()),
               id,
               submission.key(),
               checkerId,
@@ -102,26 +98,54 @@ public final class CampaignTable {
             ArtifactTable.retainArtifact(transaction, id, hash);
           }
           RunningCampaign campaign =
-              Objects.requireNonNull(
-                  RunningCampaign.loadCampaigns(transaction, currentMillis, checkerId).get(id));
+              Objects.requireNonNull(RunningCampaign.loadCampaigns(transaction, checkerId).get(id));
           campaign.applyMerge(submission.plan());
           campaign.saveSchedule();
           return id;
         });
   }
 
-  /** Returns all campaigns, oldest first. */
-  public List<CampaignStatus> listCampaigns() {
-    return queryCampaigns("ORDER BY created_at, id");
+  /**
+   * Returns the campaigns that were submitted after {@code previous}, oldest first, but at most a
+   * page of them.
+   */
+  public List<CampaignStatus> listCampaigns(CampaignStatus.Position previous) {
+    return database.runTransaction(
+        transaction ->
+            StatusQueries.selectCampaigns(
+                transaction,
+                "WHERE (created_at, id) > (?, ?) ORDER BY created_at, id LIMIT " + PAGE_SIZE,
+                previous.createdAtMillis(),
+                previous.id()));
   }
 
-  /** Returns the running campaigns, newest first, and then the others, last stopped first. */
-  public List<CampaignStatus> listCampaignsByActivity() {
-    return queryCampaigns("ORDER BY state <> 'RUNNING', coalesce(stopped_at, created_at) DESC");
+  /**
+   * Returns the ids of the running campaigns, newest first, and then of the others, last stopped
+   * first. Only those count whose id or labels contain {@code filter}, in any letter case.
+   */
+  public List<String> listIdsByActivity(String filter) {
+    String text = filter.toLowerCase(Locale.ROOT);
+    return database
+        .runTransaction(
+            transaction ->
+                transaction.queryRows(
+                    "SELECT id, labels FROM campaign WHERE id IN (SELECT campaign_id FROM merge_result) ORDER BY state <> 'RUNNING', coalesce(stopped_at, created_at) DESC, id",
+                    row -> Map.entry(row.getString(1), row.getBytes(2))))
+        .stream()
+        .filter(
+            entry ->
+                entry.getKey().contains(text)
+                    || Codec.decodeValue(entry.getValue(), StringMap.class)
+                        .values()
+                        .values()
+                        .stream()
+                        .anyMatch(label -> label.toLowerCase(Locale.ROOT).contains(text)))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   public Optional<CampaignStatus> findCampaign(String id) {
-    return queryCampaigns("WHERE id = ?", id).stream().findFirst();
+    return database.runTransaction(transaction -> StatusQueries.findCampaign(transaction, id));
   }
 
   /**
@@ -132,67 +156,13 @@ public final class CampaignTable {
     return database.runLockedTransaction(
         transaction -> {
           transaction.executeUpdate("UPDATE campaign SET priority = priority WHERE id = ?", id);
-          return selectCampaigns(transaction, "WHERE id = ?", id).stream().findFirst();
+          return StatusQueries.findCampaign(transaction, id);
         });
-  }
-
-  private List<CampaignStatus> queryCampaigns(String clauses, Object... parameters) {
-    return database.runTransaction(
-        transaction -> selectCampaigns(transaction, clauses, parameters));
-  }
-
-  private List<CampaignStatus> selectCampaigns(
-      Transaction transaction, String clauses, Object... parameters) throws SQLException {
-    return transaction.queryRows(
-        """
-        SELECT id, checker_id, labels, priority, state, stop_cause, %1$s - created_at AS age_millis, time_limit_millis, schedule, progress, outcome,
-          (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '' AND %3$s) AS worker_count,
-          CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id AND %3$s) ELSE 0 END AS fleet_size
-        FROM campaign JOIN merge_result ON campaign_id = id %2$s
-        """
-            .formatted(currentMillis, clauses, recentCycleCondition),
-        CampaignTable::readStatus,
-        parameters);
-  }
-
-  private static CampaignStatus readStatus(ResultSet row) throws SQLException {
-    CampaignSchedule schedule = Codec.decodeValue(row.getBytes("schedule"), CampaignSchedule.class);
-    byte[] outcome = row.getBytes("outcome");
-    return new CampaignStatus(
-        row.getString("id"),
-        row.getString("checker_id"),
-        Codec.decodeValue(row.getBytes("labels"), StringMap.class).values(),
-        row.getInt("priority"),
-        CampaignState.valueOf(row.getString("state")),
-        row.getString("stop_cause"),
-        row.getLong("age_millis"),
-        row.getLong("time_limit_millis"),
-        new CampaignStatus.Activity(
-            schedule.getElapsedMillis(),
-            schedule.hasSearchEnded(),
-            schedule.servedMillis - schedule.outcomeMillis,
-            schedule.runsPerSecond,
-            schedule.retriedTaskCount,
-            row.getInt("worker_count"),
-            row.getInt("fleet_size"),
-            schedule.faultNumbersByWorker.size() >= Math.max(1, row.getInt("fleet_size"))
-                ? schedule.workerFault
-                : "",
-            schedule.workerFaultCount,
-            schedule.retriedFaultNumber),
-        Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class),
-        outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class));
   }
 
   /** Returns the number of workers that are in contact with any coordinator. */
   public int countWorkers() {
-    return database.runTransaction(
-        transaction ->
-            transaction
-                .queryFirst(
-                    "SELECT count(*) FROM worker WHERE " + recentCycleCondition,
-                    row -> row.getInt(1))
-                .orElseThrow());
+    return database.runTransaction(StatusQueries::countWorkers);
   }
 
   public Optional<byte[]> findSpecification(String id) {
@@ -210,19 +180,18 @@ public final class CampaignTable {
         transaction -> {
           transaction.executeUpdate(
               "UPDATE campaign SET reported_at = CASE state WHEN 'RUNNING' THEN %s ELSE reported_at END WHERE id = ?"
-                  .formatted(currentMillis),
+                  .formatted(transaction.getTimeMillis()),
               id);
-          stopCampaign(transaction, currentMillis, id, CampaignState.CANCELLED, "it was cancelled");
+          stopCampaign(transaction, id, CampaignState.CANCELLED, "it was cancelled");
           return id;
         });
   }
 
-  static void stopCampaign(
-      Transaction transaction, String currentMillis, String id, CampaignState state, String cause)
+  static void stopCampaign(Transaction transaction, String id, CampaignState state, String cause)
       throws SQLException {
     transaction.executeUpdate(
         "UPDATE campaign SET state = ?, stop_cause = ?, stopped_at = %s WHERE id = ? AND state = 'RUNNING'"
-            .formatted(currentMillis),
+            .formatted(transaction.getTimeMillis()),
         state.name(),
         cause,
         id);
@@ -243,7 +212,7 @@ public final class CampaignTable {
                   (SELECT %s FROM merge_result WHERE campaign_id = campaign.id AND length(outcome) > 0))
                 WHERE id = ? AND state <> 'RUNNING'
                 """
-                    .formatted(currentMillis),
+                    .formatted(transaction.getTimeMillis()),
                 id));
   }
 
@@ -256,14 +225,17 @@ public final class CampaignTable {
         .runTransaction(
             transaction ->
                 transaction.queryRows(
-                    "SELECT id FROM campaign WHERE reported_at <= " + currentMillis + " - ?",
+                    "SELECT id FROM campaign WHERE reported_at <= ? ORDER BY id",
                     row -> row.getString(1),
-                    retention.toMillis()))
+                    transaction.getTimeMillis() - retention.toMillis()))
         .forEach(this::deleteCampaign);
+    long maxUploadMillis =
+        database.runTransaction(Transaction::getTimeMillis) - UPLOAD_RETENTION_MILLIS;
     // The outer condition is evaluated again for an artifact that a client uploads meanwhile.
     repeatDeletion(
-        "DELETE FROM artifact WHERE %1$s AND hash IN (SELECT hash FROM artifact WHERE %1$s AND NOT EXISTS (SELECT 1 FROM campaign_artifact WHERE hash = artifact.hash) LIMIT ?)"
-            .formatted("uploaded_at < " + currentMillis + " - " + UPLOAD_RETENTION_MILLIS),
+        "DELETE FROM artifact WHERE uploaded_at < ? AND hash IN (SELECT hash FROM artifact WHERE uploaded_at < ? AND NOT EXISTS (SELECT 1 FROM campaign_artifact WHERE hash = artifact.hash) ORDER BY uploaded_at, hash LIMIT ?)",
+        maxUploadMillis,
+        maxUploadMillis,
         DELETED_ARTIFACTS_PER_TRANSACTION);
   }
 

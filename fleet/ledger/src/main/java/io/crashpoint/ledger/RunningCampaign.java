@@ -41,7 +41,6 @@ final class RunningCampaign {
   boolean mergeQueued;
 
   private final Transaction transaction;
-  private final String currentMillis;
   private final long timeLimitMillis;
   private final byte[] storedSchedule;
   private final List<Object[]> closedKeys = new ArrayList<>();
@@ -50,10 +49,8 @@ final class RunningCampaign {
   private final List<Object[]> conflictKeys = new ArrayList<>();
   private boolean stopped;
 
-  private RunningCampaign(Transaction transaction, String currentMillis, ResultSet row)
-      throws SQLException {
+  private RunningCampaign(Transaction transaction, ResultSet row) throws SQLException {
     this.transaction = transaction;
-    this.currentMillis = currentMillis;
     id = row.getString(1);
     priority = row.getInt(2);
     heapBytesPerTask = row.getLong(3);
@@ -68,13 +65,13 @@ final class RunningCampaign {
   }
 
   /** Returns the running campaigns of {@code checkerId} by id, oldest first. */
-  static Map<String, RunningCampaign> loadCampaigns(
-      Transaction transaction, String currentMillis, String checkerId) throws SQLException {
+  static Map<String, RunningCampaign> loadCampaigns(Transaction transaction, String checkerId)
+      throws SQLException {
     Map<String, RunningCampaign> campaigns = new LinkedHashMap<>();
     transaction
         .queryRows(
             "SELECT id, priority, heap_bytes, time_limit_millis, schedule, system_properties FROM campaign WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
-            row -> new RunningCampaign(transaction, currentMillis, row),
+            row -> new RunningCampaign(transaction, row),
             checkerId)
         .forEach(campaign -> campaigns.put(campaign.id, campaign));
     return campaigns;
@@ -224,7 +221,7 @@ final class RunningCampaign {
         outcome == null ? new byte[0] : Codec.encodeValue(outcome),
         result.state(),
         id);
-    schedule.updateRate(result.progress().runCount());
+    schedule.history.addProgress(schedule.servedMillis, result.progress());
     schedule.seriesInput = result.seriesInput();
     if (result.endsSearch()) {
       endSearch();
@@ -278,7 +275,7 @@ final class RunningCampaign {
           "DELETE FROM open_task WHERE campaign_id = ? AND " + droppedCondition, id);
       for (OpenTask task :
           transaction.queryRows(
-              "SELECT %s FROM open_task WHERE campaign_id = ? AND (%s)"
+              "SELECT %s FROM open_task WHERE campaign_id = ? AND (%s) ORDER BY id"
                   .formatted(OpenTask.COLUMNS, EXHAUSTED),
               OpenTask::readRow,
               id)) {
@@ -380,7 +377,7 @@ final class RunningCampaign {
 
   void stopCampaign(CampaignState state, String cause) throws SQLException {
     stopped = true;
-    CampaignTable.stopCampaign(transaction, currentMillis, id, state, cause);
+    CampaignTable.stopCampaign(transaction, id, state, cause);
   }
 
   void saveSchedule() throws SQLException {

@@ -83,10 +83,9 @@ public final class Scheduler {
     Tick tick =
         transaction
             .queryFirst(
-                "SELECT max(millis), "
-                    + database.getDialect().currentMillis()
-                    + " - coalesce(max(ticked_at), 0), max(delay_millis) FROM clock WHERE checker_id = ?",
+                "SELECT max(millis), ? - coalesce(max(ticked_at), 0), max(delay_millis) FROM clock WHERE checker_id = ?",
                 row -> new Tick(row.getLong(1), row.getLong(2), row.getLong(3)),
+                transaction.getTimeMillis(),
                 checkerId)
             .orElseThrow();
     long clockMillis =
@@ -100,9 +99,7 @@ public final class Scheduler {
         tick.wallMillis(),
         delayMillis);
 
-    Map<String, RunningCampaign> campaigns =
-        RunningCampaign.loadCampaigns(
-            transaction, database.getDialect().currentMillis(), checkerId);
+    Map<String, RunningCampaign> campaigns = RunningCampaign.loadCampaigns(transaction, checkerId);
     List<RunningCampaign> loadedCampaigns = List.copyOf(campaigns.values());
 
     RollbackCheck.stopRolledBackCampaigns(transaction, campaigns, arrived);

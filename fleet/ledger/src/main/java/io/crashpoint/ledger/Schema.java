@@ -103,7 +103,12 @@ final class Schema {
           ALTER TABLE campaign ADD COLUMN system_properties BYTEA;
           ALTER TABLE open_task ADD COLUMN straggling BOOLEAN NOT NULL DEFAULT FALSE;
           ALTER TABLE open_task ADD COLUMN started_at BIGINT NOT NULL DEFAULT 0;
-          ALTER TABLE clock ADD COLUMN delay_millis BIGINT NOT NULL DEFAULT 0
+          ALTER TABLE clock ADD COLUMN delay_millis BIGINT NOT NULL DEFAULT 0;
+          CREATE INDEX artifact_by_upload ON artifact (uploaded_at, hash);
+          CREATE INDEX campaign_by_creation ON campaign (created_at, id);
+          UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
+          DELETE FROM open_task;
+          DELETE FROM waiting_outcome
           """);
 
   /** The version that has both the tables of batches and those of tasks. */
@@ -133,7 +138,7 @@ final class Schema {
             }
             transaction.executeUpdate("INSERT INTO migration VALUES (?)", ++version);
             if (version == CONVERSION_VERSION) {
-              BatchMigration.convertCampaigns(transaction, database.getDialect().currentMillis());
+              BatchMigration.convertCampaigns(transaction);
             }
           }
           return version;

@@ -244,9 +244,7 @@ final class LedgerTest extends LedgerFixture {
     ledger.campaigns().cancelCampaign(newer);
     Thread.sleep(5);
     ledger.campaigns().cancelCampaign(older);
-    assertThat(ledger.campaigns().listCampaignsByActivity())
-        .extracting(CampaignStatus::id)
-        .containsSubsequence(older, newer);
+    assertThat(ledger.campaigns().listIdsByActivity("")).containsSubsequence(older, newer);
   }
 
   @Test

@@ -71,7 +71,9 @@ final class ReleaseLedgerTest {
   void listsViolationsOfCampaignsWithoutReport() throws IOException {
     try (Ledger ledger = Ledger.openUrl(copyLedger(1))) {
       List<CampaignProgress> campaigns =
-          ledger.campaigns().listCampaigns().stream().map(CampaignStatus::progress).toList();
+          ledger.campaigns().listCampaigns(CampaignStatus.Position.START).stream()
+              .map(CampaignStatus::progress)
+              .toList();
       assertThat(campaigns).extracting(CampaignProgress::runCount).containsExactly(12L, 12L);
       assertThat(campaigns.stream().mapToLong(CampaignProgress::violatingRunCount).sum())
           .isEqualTo(2);
@@ -98,7 +100,8 @@ final class ReleaseLedgerTest {
             .get(0);
     try (Ledger ledger = Ledger.openUrl(url)) {
       ledger.campaigns().pruneCampaigns(Duration.ofMinutes(10));
-      List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
+      List<CampaignStatus> campaigns =
+          ledger.campaigns().listCampaigns(CampaignStatus.Position.START);
       assertThat(campaigns)
           .extracting(CampaignStatus::state)
           .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
@@ -118,7 +121,7 @@ final class ReleaseLedgerTest {
   void addsLateResultsToSchemaVersion5() throws IOException {
     String url = copyLedger(5);
     try (Ledger ledger = Ledger.openUrl(url)) {
-      assertThat(ledger.campaigns().listCampaigns())
+      assertThat(ledger.campaigns().listCampaigns(CampaignStatus.Position.START))
           .singleElement()
           .satisfies(campaign -> assertThat(campaign.outcome().verdict()).isEqualTo("pass"));
     }
@@ -163,7 +166,8 @@ final class ReleaseLedgerTest {
               digest ->
                   ledger.tasks().findTask(digest.getKey()).orElseThrow().result().digest()
                       == digest.getValue());
-      List<CampaignStatus> campaigns = ledger.campaigns().listCampaigns();
+      List<CampaignStatus> campaigns =
+          ledger.campaigns().listCampaigns(CampaignStatus.Position.START);
       assertThat(campaigns)
           .extracting(CampaignStatus::state)
           .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
@@ -173,6 +177,40 @@ final class ReleaseLedgerTest {
                   .findArtifact(campaigns.get(0).outcome().files().get("report.html")))
           .isPresent();
       assertThat(campaigns.get(1).activity().elapsedMillis()).isPositive();
+    }
+  }
+
+  /** The ledger of release 0.4.0 holds a reported campaign, and one with open tasks. */
+  @Test
+  void keepsSummariesAndOutcomeOfSchemaVersion7() throws IOException {
+    String url = copyLedger(7);
+    List<Map.Entry<TaskKey, byte[]>> summaries =
+        queryRows(
+            url,
+            "SELECT campaign_id, id, summary FROM finished_task",
+            row -> Map.entry(new TaskKey(row.getString(1), row.getLong(2)), row.getBytes(3)));
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      assertThat(summaries)
+          .isNotEmpty()
+          .allSatisfy(
+              summary ->
+                  assertThat(
+                          ledger
+                              .tasks()
+                              .findTask(summary.getKey())
+                              .orElseThrow()
+                              .result()
+                              .summary())
+                      .isNotEmpty()
+                      .isEqualTo(summary.getValue()));
+      List<CampaignStatus> campaigns =
+          ledger.campaigns().listCampaigns(CampaignStatus.Position.START);
+      assertThat(campaigns)
+          .extracting(CampaignStatus::state)
+          .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
+      assertThat(campaigns.get(0).outcome().files()).containsKey("report.html");
+      assertThat(campaigns.get(0).outcome().comparisons()).isEmpty();
+      assertThat(campaigns.get(0).progress().runCount()).isEqualTo(16);
     }
   }
 }

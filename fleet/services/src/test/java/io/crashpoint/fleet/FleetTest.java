@@ -252,7 +252,7 @@ final class FleetTest {
 
   @Test
   void failsOnlyTaskWhoseMemoryOutsideHeapExceedsLimit() throws Exception {
-    memoryBytes = 550 << 20;
+    memoryBytes = 600 << 20;
     startWorker(1, Duration.ofMinutes(1));
     assertThat(
             readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks("allocate direct", "0"))))

@@ -1,6 +1,8 @@
 package io.crashpoint.task;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -10,6 +12,30 @@ import java.util.SortedMap;
  * @param failedChecks the name and detail of each check that did not pass
  * @param files the artifact hash of each output file, by its relative path, such as {@code
  *     report.html} or {@code findings/ID.yaml}
+ * @param comparisons with a baseline, the status of each earlier and current finding by its id
  */
 public record CampaignOutcome(
-    String verdict, String headline, List<String> failedChecks, SortedMap<String, String> files) {}
+    String verdict,
+    String headline,
+    List<String> failedChecks,
+    SortedMap<String, String> files,
+    Map<String, Comparison> comparisons) {
+  /**
+   * A finding, compared with the baseline.
+   *
+   * @param status its label, such as {@code new} or {@code fixed}
+   * @param absent whether only the baseline has it
+   */
+  public record Comparison(String title, String status, boolean absent) {}
+
+  /** An outcome that release 0.4.0 has stored lacks {@code comparisons}. */
+  public CampaignOutcome {
+    comparisons = Objects.requireNonNullElse(comparisons, Map.of());
+  }
+
+  /** Creates the outcome of a campaign without a baseline. */
+  public CampaignOutcome(
+      String verdict, String headline, List<String> failedChecks, SortedMap<String, String> files) {
+    this(verdict, headline, failedChecks, files, Map.of());
+  }
+}

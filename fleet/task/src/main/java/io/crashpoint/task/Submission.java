@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *     a submission attaches to it
  * @param specification the argument of {@link TaskRunner.Factory#openCampaign}
  * @param artifactHashes what {@code specification} and {@code plan} name; they are already written
- * @param labels describe it in lists, in this order: its jar, configuration and seed
+ * @param labels describe it in lists, in this order: its target, build, jar, configuration and seed
  * @param timeLimit of the search; only time in which a worker executes one of its tasks counts
  * @param heapBytesPerTask bounds how many of its tasks a worker executes at once
  * @param systemProperties those that the JVM of each of its tasks and merges is started with

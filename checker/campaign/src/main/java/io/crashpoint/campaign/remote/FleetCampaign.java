@@ -77,6 +77,8 @@ public final class FleetCampaign {
     MergeResult plan =
         MergeResults.createResult(codec, inputs, state, state.startCampaign(inputs), null);
     Map<String, String> labels = new LinkedHashMap<>();
+    labels.put("target", build.bundle().name());
+    labels.put("build", build.id());
     labels.put("jar", String.join(", ", inputs.provenance().libraryJarNames()));
     labels.put("configuration", Objects.toString(inputs.commands().configFile(), "built-in"));
     labels.put("seed", Long.toString(config.getLong(Option.SEED)));

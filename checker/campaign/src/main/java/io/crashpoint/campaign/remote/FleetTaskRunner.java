@@ -43,6 +43,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -251,7 +252,33 @@ public final class FleetTaskRunner implements TaskRunner {
             .filter(check -> check.verdict() != Verdict.PASS)
             .map(check -> check.name() + ": " + check.detail())
             .toList(),
-        files);
+        files,
+        compareFindings(report));
+  }
+
+  private static Map<String, CampaignOutcome.Comparison> compareFindings(CampaignReport report) {
+    Map<String, CampaignOutcome.Comparison> comparisons = new TreeMap<>();
+    if (report.earlierFindings() != null) {
+      report
+          .listAbsentFindings()
+          .forEach(
+              earlier ->
+                  comparisons.put(
+                      earlier.id(),
+                      new CampaignOutcome.Comparison(
+                          earlier.title(), earlier.status().getLabel(), true)));
+      report
+          .findings()
+          .forEach(
+              finding ->
+                  comparisons.put(
+                      finding.getId(),
+                      new CampaignOutcome.Comparison(
+                          finding.finding().cause().title(),
+                          report.getStatus(finding).getLabel(),
+                          false)));
+    }
+    return comparisons;
   }
 
   /** Returns a gzip member, or nothing for no lines. A sequence of members is one gzip file. */

@@ -2,20 +2,12 @@ package io.crashpoint.ledger.database;
 
 import java.sql.SQLException;
 
-/** A database with durable commits, and the few SQL fragments in which its kinds differ. */
+/** A database with durable commits. */
 public interface Database extends AutoCloseable {
   /** The statements of one transaction. */
   interface Work<T> {
     T runStatements(Transaction transaction) throws SQLException;
   }
-
-  /**
-   * The SQL fragments of one kind of database.
-   *
-   * @param currentMillis an expression for the database's clock, in Unix milliseconds
-   * @param exclusiveLock a query that locks the ledger until the end of the transaction
-   */
-  record Dialect(String currentMillis, String exclusiveLock) {}
 
   /** Opens a {@code jdbc:sqlite:FILE} or {@code jdbc:postgresql://HOSTS/DATABASE} URL. */
   static Database openUrl(String url) {
@@ -29,7 +21,8 @@ public interface Database extends AutoCloseable {
         "the database URL must start with jdbc:sqlite: or jdbc:postgresql://");
   }
 
-  Dialect getDialect();
+  /** Returns a query that locks the ledger until the end of the transaction. */
+  String getLockQuery();
 
   /** Returns how many transactions can be open at once. */
   default int getConnectionCount() {
@@ -43,7 +36,7 @@ public interface Database extends AutoCloseable {
   default <T> T runLockedTransaction(Work<T> work) {
     return runTransaction(
         transaction -> {
-          transaction.deferUpdate(getDialect().exclusiveLock());
+          transaction.deferUpdate(getLockQuery());
           return work.runStatements(transaction);
         });
   }

@@ -17,10 +17,8 @@ import org.postgresql.util.HostSpec;
  * follows a reload of the server's configuration, which can end that wait without a warning.
  */
 final class PostgresDatabase implements Database {
-  private static final Dialect DIALECT =
-      new Dialect(
-          "CAST(extract(epoch FROM statement_timestamp()) * 1000 AS BIGINT)",
-          "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))");
+  private static final String CLOCK_QUERY =
+      "SELECT CAST(extract(epoch FROM clock_timestamp()) * 1000 AS BIGINT)";
   private static final int CONNECTION_COUNT = 8;
 
   /** A connection error, or a lock timeout, which a deposed primary's stuck commit causes. */
@@ -83,8 +81,8 @@ final class PostgresDatabase implements Database {
   }
 
   @Override
-  public Dialect getDialect() {
-    return DIALECT;
+  public String getLockQuery() {
+    return "SELECT pg_advisory_xact_lock(hashtext('crashpoint'))";
   }
 
   @Override
@@ -97,7 +95,7 @@ final class PostgresDatabase implements Database {
     HostSpec host = null;
     try (Connection connection = pool.getConnection()) {
       host = PrimaryDataSource.getHost(connection);
-      Transaction transaction = new Transaction(connection, true);
+      Transaction transaction = new Transaction(connection, true, CLOCK_QUERY);
       T value = work.runStatements(transaction);
       transaction.flushUpdates();
       connection.clearWarnings();

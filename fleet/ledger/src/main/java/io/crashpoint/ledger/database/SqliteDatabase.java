@@ -15,8 +15,7 @@ import org.sqlite.SQLiteConfig;
  */
 final class SqliteDatabase implements Database {
   static final String URL_PREFIX = "jdbc:sqlite:";
-  private static final Dialect DIALECT =
-      new Dialect("CAST(unixepoch('subsec') * 1000 AS BIGINT)", "SELECT 1");
+  private static final String CLOCK_QUERY = "SELECT CAST(unixepoch('subsec') * 1000 AS BIGINT)";
 
   private final String location;
   private final Connection connection;
@@ -29,7 +28,7 @@ final class SqliteDatabase implements Database {
     try {
       SqliteLibrary.loadLibrary();
       connection = config.createConnection(url);
-      Transaction statements = new Transaction(connection, false);
+      Transaction statements = new Transaction(connection, false, CLOCK_QUERY);
       statements
           .queryFirst("PRAGMA database_list", row -> row.getString("file"))
           .filter(file -> !file.isEmpty())
@@ -66,13 +65,13 @@ final class SqliteDatabase implements Database {
   }
 
   @Override
-  public Dialect getDialect() {
-    return DIALECT;
+  public String getLockQuery() {
+    return "SELECT 1";
   }
 
   @Override
   public synchronized <T> T runTransaction(Work<T> work) {
-    Transaction transaction = new Transaction(connection, false);
+    Transaction transaction = new Transaction(connection, false, CLOCK_QUERY);
     try {
       transaction.executeUpdate("BEGIN IMMEDIATE");
       try {
@@ -82,7 +81,7 @@ final class SqliteDatabase implements Database {
       } catch (SQLException | RuntimeException | Error failure) {
         try {
           // The failed transaction would first repeat the statement that it still defers.
-          new Transaction(connection, false).executeUpdate("ROLLBACK");
+          new Transaction(connection, false, CLOCK_QUERY).executeUpdate("ROLLBACK");
         } catch (SQLException alreadyRolledBack) {
           failure.addSuppressed(alreadyRolledBack);
         }

@@ -24,8 +24,8 @@ public final class ThrottledDatabase implements Database {
   }
 
   @Override
-  public Dialect getDialect() {
-    return database.getDialect();
+  public String getLockQuery() {
+    return database.getLockQuery();
   }
 
   @Override

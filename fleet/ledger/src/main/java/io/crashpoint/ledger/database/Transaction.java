@@ -23,13 +23,30 @@ public final class Transaction {
 
   private final Connection connection;
   private final boolean pipelined;
+  private final String clockQuery;
+  private long timeMillis;
   private final List<String> deferredStatements = new ArrayList<>();
   private final List<Object> deferredParameters = new ArrayList<>();
 
-  /** {@code pipelined} says that {@code connection} accepts several statements in one. */
-  Transaction(Connection connection, boolean pipelined) {
+  /**
+   * {@code pipelined} says that {@code connection} accepts several statements in one. {@code
+   * clockQuery} returns the database's clock in Unix milliseconds.
+   */
+  Transaction(Connection connection, boolean pipelined, String clockQuery) {
+    this.clockQuery = clockQuery;
     this.connection = connection;
     this.pipelined = pipelined;
+  }
+
+  /**
+   * Returns one time for the whole transaction, in Unix milliseconds. No other statement reads a
+   * clock, so a transaction is a function of this time and the tables.
+   */
+  public long getTimeMillis() throws SQLException {
+    if (timeMillis == 0) {
+      timeMillis = queryFirst(clockQuery, row -> row.getLong(1)).orElseThrow();
+    }
+    return timeMillis;
   }
 
   /** Runs {@code sql} before the next statement or the commit, without a round trip of its own. */

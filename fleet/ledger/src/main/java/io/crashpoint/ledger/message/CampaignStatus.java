@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param stopCause why a campaign that has stopped has no outcome; otherwise empty
  * @param ageMillis the time since submission, on the database's clock
  * @param timeLimitMillis 0 for none
+ * @param oldestTask null if no task that has started is open
  */
 public record CampaignStatus(
     String id,
@@ -19,11 +20,37 @@ public record CampaignStatus(
     int priority,
     CampaignState state,
     String stopCause,
+    long createdAtMillis,
     long ageMillis,
     long timeLimitMillis,
     Activity activity,
+    GrowthAges growthAges,
+    @Nullable OldestTask oldestTask,
     CampaignProgress progress,
     @Nullable CampaignOutcome outcome) {
+  public Position getPosition() {
+    return new Position(createdAtMillis, id);
+  }
+
+  /** Orders the campaigns by submission. */
+  public record Position(long createdAtMillis, String id) {
+    public static final Position START = new Position(Long.MIN_VALUE, "");
+  }
+
+  /**
+   * For how long workers have served a campaign without a new finding, and a new recovered state.
+   */
+  public record GrowthAges(long findingAgeMillis, long stateAgeMillis) {}
+
+  /**
+   * The open task whose first attempt started first.
+   *
+   * @param workerId empty while it waits for another attempt
+   * @param lastStep the last step that was slow or failed; empty if there was none
+   */
+  public record OldestTask(
+      TaskKey key, String workerId, long ageMillis, int attemptCount, String lastStep) {}
+
   /**
    * How the fleet serves a campaign.
    *

@@ -34,10 +34,13 @@ public record TaskKey(String campaignId, long taskId) {
     return new Object[] {campaignId, taskId};
   }
 
+  /** Returns "merge 3" or "task 7". */
+  public String formatName() {
+    return isMerge() ? "merge " + (taskId - FIRST_MERGE_ID) : "task " + taskId;
+  }
+
   @Override
   public String toString() {
-    return (isMerge() ? "merge " + (taskId - FIRST_MERGE_ID) : "task " + taskId)
-        + " of campaign "
-        + campaignId;
+    return formatName() + " of campaign " + campaignId;
   }
 }

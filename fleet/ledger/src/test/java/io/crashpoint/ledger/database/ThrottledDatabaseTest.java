@@ -18,8 +18,8 @@ final class ThrottledDatabaseTest {
   private final Database slowDatabase =
       new Database() {
         @Override
-        public Dialect getDialect() {
-          return new Dialect("0", "SELECT 1");
+        public String getLockQuery() {
+          return "SELECT 1";
         }
 
         @Override

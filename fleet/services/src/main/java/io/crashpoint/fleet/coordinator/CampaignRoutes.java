@@ -35,7 +35,16 @@ final class CampaignRoutes {
   }
 
   void listCampaigns(Context context) {
-    context.result(Codec.encodeValue(ledger.campaigns().listCampaigns()));
+    context.result(
+        Codec.encodeValue(
+            ledger
+                .campaigns()
+                .listCampaigns(
+                    new CampaignStatus.Position(
+                        context
+                            .queryParamAsClass("after-millis", Long.class)
+                            .getOrDefault(Long.MIN_VALUE),
+                        context.queryParamAsClass("after-id", String.class).getOrDefault("")))));
   }
 
   void sendStatus(Context context) {

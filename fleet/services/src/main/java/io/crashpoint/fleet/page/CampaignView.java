@@ -7,6 +7,9 @@ import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -14,7 +17,12 @@ import java.util.stream.Collectors;
 
 /** A campaign as its page describes it. */
 public record CampaignView(CampaignStatus status) {
+  /** A page lists so many findings, and as many files. The report lists all. */
+  public static final int MAX_LISTED_COUNT = 100;
+
   private static final long RESULT_TIMEOUT_MILLIS = 60_000;
+  private static final DateTimeFormatter DATE_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm 'UTC'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
   public boolean isRunning() {
     return status.state() == CampaignState.RUNNING;
@@ -28,10 +36,10 @@ public record CampaignView(CampaignStatus status) {
     if (!describeStall().isEmpty()) {
       return "stalled";
     }
-    if (status.activity().workerCount() == 0) {
-      return "queued";
+    if (status.activity().searchEnded()) {
+      return "finishing";
     }
-    return status.activity().searchEnded() ? "finishing" : "running";
+    return status.activity().workerCount() == 0 ? "queued" : "running";
   }
 
   /** Returns the verdict's label, or the empty string if the campaign has no outcome. */
@@ -69,6 +77,50 @@ public record CampaignView(CampaignStatus status) {
             + formatDuration(activity.resultAgeMillis())
             + ", although workers are in contact. Their logs name any run that hangs or exhausts memory."
         : "";
+  }
+
+  /** Returns a sentence on the open task that started first, or the empty string. */
+  public String describeOldestTask() {
+    CampaignStatus.OldestTask task = status.oldestTask();
+    if (task == null) {
+      return "";
+    }
+    return "The oldest open task is %s. It started %s ago, and %s.%s"
+        .formatted(
+            task.key().formatName(),
+            formatDuration(task.ageMillis()),
+            task.workerId().isEmpty()
+                ? "waits for a worker after " + formatCount(task.attemptCount(), "attempt")
+                : "attempt " + task.attemptCount() + " is on worker " + task.workerId(),
+            task.lastStep().isEmpty()
+                ? ""
+                : " Its last slow or failed run was " + task.lastStep() + ".");
+  }
+
+  /** Returns the time of the submission, such as "2027-01-09 02:00 UTC". */
+  public String formatDate() {
+    return DATE_FORMAT.format(Instant.ofEpochMilli(status.createdAtMillis()));
+  }
+
+  /**
+   * Returns the address of the finding's own page, or else of its part of an earlier release's
+   * report.
+   */
+  public String locateFinding(String findingId) {
+    CampaignOutcome outcome = status.outcome();
+    String path = "findings/" + findingId + ".html";
+    return outcome != null && outcome.files().containsKey(path)
+        ? locateFile(path)
+        : locateFile("report.html") + "#" + findingId;
+  }
+
+  /**
+   * Returns the comparison with the baseline by finding id; empty without one, or before the
+   * verdict.
+   */
+  public Map<String, CampaignOutcome.Comparison> getComparisons() {
+    CampaignOutcome outcome = status.outcome();
+    return outcome == null ? Map.of() : outcome.comparisons();
   }
 
   /** Returns "1,200 of 5,000", or "1,200" if the campaign has no fixed run count. */

@@ -3,10 +3,10 @@ package io.crashpoint.fleet.page;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
+import io.crashpoint.ledger.CampaignTable;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
-import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * The requests of browsers. The template engine escapes every value, and no page holds a script.
  */
 public final class PageRoutes {
-  private static final int MAX_STOPPED_CAMPAIGN_COUNT = 100;
+
   private static final String POLICY_HEADER = "Content-Security-Policy";
 
   private final Ledger ledger;
@@ -30,25 +30,38 @@ public final class PageRoutes {
     this.ledger = ledger;
   }
 
-  /** Lists the running campaigns, and then the last that have stopped. */
+  /** Lists one page of the running campaigns, followed by the last that have stopped. */
   public void sendCampaignList(Context context) {
+    String filter = context.queryParamAsClass("filter", String.class).getOrDefault("").strip();
+    long offset =
+        context
+            .queryParamAsClass("offset", Integer.class)
+            .check(value -> value >= 0, "must not be negative")
+            .getOrDefault(0);
     sendPage(
         context,
         "campaigns.jte",
         () -> {
-          List<CampaignStatus> campaigns = ledger.campaigns().listCampaignsByActivity();
-          long runningCount =
-              campaigns.stream().filter(status -> status.state() == CampaignState.RUNNING).count();
+          List<String> ids = ledger.campaigns().listIdsByActivity(filter);
           List<CampaignView> views =
-              campaigns.stream()
-                  .limit(runningCount + MAX_STOPPED_CAMPAIGN_COUNT)
+              ids.stream()
+                  .skip(offset)
+                  .limit(CampaignTable.PAGE_SIZE)
+                  .flatMap(id -> ledger.campaigns().findCampaign(id).stream())
                   .map(CampaignView::new)
                   .toList();
           return Map.of(
               "views",
               views,
-              "omittedCount",
-              campaigns.size() - views.size(),
+              "filter",
+              filter,
+              // A reload would empty the form while someone types.
+              "searching",
+              context.queryParam("filter") != null,
+              "nextOffset",
+              offset + CampaignTable.PAGE_SIZE,
+              "olderCount",
+              Math.max(0, ids.size() - offset - CampaignTable.PAGE_SIZE),
               "workerCount",
               ledger.campaigns().countWorkers());
         });

@@ -2,6 +2,7 @@ package io.crashpoint.fleet.protocol;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
+import io.crashpoint.ledger.CampaignTable;
 import io.crashpoint.ledger.TaskTable;
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.Codec;
@@ -16,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -220,8 +222,25 @@ public final class CoordinatorClient {
         String.class);
   }
 
+  /** Returns all campaigns, oldest first. */
   public List<CampaignStatus> listCampaigns() throws IOException, InterruptedException {
-    return List.of(fetchValue("campaigns", CampaignStatus[].class));
+    List<CampaignStatus> campaigns = new ArrayList<>();
+    CampaignStatus.Position previous = CampaignStatus.Position.START;
+    while (true) {
+      List<CampaignStatus> page =
+          List.of(
+              fetchValue(
+                  "campaigns?after-millis="
+                      + previous.createdAtMillis()
+                      + "&after-id="
+                      + previous.id(),
+                  CampaignStatus[].class));
+      campaigns.addAll(page);
+      if (page.size() < CampaignTable.PAGE_SIZE) {
+        return campaigns;
+      }
+      previous = page.get(page.size() - 1).getPosition();
+    }
   }
 
   public CampaignStatus fetchStatus(String campaignId) throws IOException, InterruptedException {

@@ -12,7 +12,7 @@ public final class MemoryBudget {
 
   private static final long MIN_MEMORY_BYTES = 1_700 * MIB;
   private static final long MIN_HEAP_BYTES = 512 * MIB;
-  private static final long WORKER_JVM_BYTES = 200 * MIB;
+  private static final long WORKER_JVM_BYTES = 250 * MIB;
   private static final long MIN_NON_HEAP_BYTES = 1_024 * MIB;
 
   private MemoryBudget() {}

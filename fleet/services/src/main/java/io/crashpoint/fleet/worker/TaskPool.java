@@ -5,6 +5,8 @@ import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.ledger.message.TaskKey;
+import java.lang.management.ManagementFactory;
+import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -12,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,11 @@ final class TaskPool implements AutoCloseable {
   /** How long a JVM that was started for other system properties is kept, to repay its warm-up. */
   private static final long PIN_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  private final String workerId = UUID.randomUUID().toString();
+  /** Starts with "PID@HOST", by which an operator finds the worker. */
+  private final String workerId =
+      "%.80s/%016x"
+          .formatted(ManagementFactory.getRuntimeMXBean().getName(), new SecureRandom().nextLong());
+
   private final IsolatedExecutor executor;
   private final Spool spool;
   private final Consumer<Acknowledgement> acknowledgements;

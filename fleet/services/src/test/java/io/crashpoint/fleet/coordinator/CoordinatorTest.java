@@ -8,6 +8,7 @@ import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.CompletionOutcome;
@@ -325,7 +326,7 @@ final class CoordinatorTest {
                 createClient(settings.submitterToken(), CHECKER_ID)
                     .submitCampaign("0".repeat(12), submission))
         .hasMessageContaining("the ledger lacks the artifact");
-    assertThat(ledger.campaigns().listCampaigns()).isEmpty();
+    assertThat(ledger.campaigns().listCampaigns(CampaignStatus.Position.START)).isEmpty();
   }
 
   @Test

@@ -24,8 +24,8 @@ final class SlowLedgerTest {
   /** Lets a cycle start only with a permit. */
   private record GatedDatabase(Database database, Semaphore permits) implements Database {
     @Override
-    public Dialect getDialect() {
-      return database.getDialect();
+    public String getLockQuery() {
+      return database.getLockQuery();
     }
 
     @Override
