@@ -81,7 +81,7 @@ final class BatchMigration {
               new byte[0]
             });
       }
-      transaction.deferRows(TaskTable.INSERT_SQL, rows);
+      transaction.deferRows("INSERT INTO finished_task VALUES %s", rows);
       Batch last = batches.get(batches.size() - 1);
       batches = readBatches(last.roundIndex(), last.firstRunId());
     }

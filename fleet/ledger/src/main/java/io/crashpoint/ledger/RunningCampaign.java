@@ -110,7 +110,7 @@ final class RunningCampaign {
   /** Like the next three methods, takes effect in {@link #saveOutcomes}. */
   void addResult(OpenTask task, String workerId, TaskTable.State state, TaskResult result) {
     finishTask(task, workerId, state, result);
-    addOutcome(task.key, state, "", "", new byte[0]);
+    addOutcome(task.key, state, "", "", result.summary());
     schedule.lastResult = new Revision.StoredResult(task.key.taskId(), workerId);
   }
 
@@ -144,16 +144,18 @@ final class RunningCampaign {
           result.digest(),
           result.stopped(),
           task.input,
-          result.summary(),
-          result.attachment()
+          new byte[0],
+          result.attachment(),
+          result.runCount(),
+          result.errorCount()
         });
   }
 
   private void addOutcome(
-      TaskKey key, TaskTable.State state, String message, String lastStep, byte[] lateSummary) {
+      TaskKey key, TaskTable.State state, String message, String lastStep, byte[] summary) {
     outcomeRows.add(
         new Object[] {
-          id, schedule.outcomeCount++, key.taskId(), state.name(), message, lastStep, lateSummary
+          id, schedule.outcomeCount++, key.taskId(), state.name(), message, lastStep, summary
         });
     schedule.outcomeMillis = schedule.servedMillis;
   }
@@ -162,7 +164,7 @@ final class RunningCampaign {
     transaction.deferRows(
         "DELETE FROM open_task WHERE (campaign_id, id) IN (SELECT * FROM (VALUES %s) AS closed)",
         closedKeys);
-    transaction.deferRows(TaskTable.INSERT_SQL, finishedRows);
+    transaction.deferRows("INSERT INTO finished_task VALUES %s", finishedRows);
     transaction.deferRows("INSERT INTO waiting_outcome VALUES %s", outcomeRows);
     transaction.executeBatch(
         "UPDATE finished_task SET state = 'CONFLICT' WHERE campaign_id = ? AND id = ?",

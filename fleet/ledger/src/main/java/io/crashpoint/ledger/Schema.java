@@ -104,6 +104,9 @@ final class Schema {
           ALTER TABLE open_task ADD COLUMN straggling BOOLEAN NOT NULL DEFAULT FALSE;
           ALTER TABLE open_task ADD COLUMN started_at BIGINT NOT NULL DEFAULT 0;
           ALTER TABLE clock ADD COLUMN delay_millis BIGINT NOT NULL DEFAULT 0;
+          ALTER TABLE waiting_outcome RENAME COLUMN late_summary TO summary;
+          ALTER TABLE finished_task ADD COLUMN run_count BIGINT NOT NULL DEFAULT 0;
+          ALTER TABLE finished_task ADD COLUMN error_count BIGINT NOT NULL DEFAULT 0;
           CREATE INDEX artifact_by_upload ON artifact (uploaded_at, hash);
           CREATE INDEX campaign_by_creation ON campaign (created_at, id);
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';

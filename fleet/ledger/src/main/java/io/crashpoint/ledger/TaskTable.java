@@ -15,8 +15,6 @@ import java.util.Optional;
 
 /** Reads finished tasks. A task's input and result never change once they are stored. */
 public final class TaskTable {
-  static final String INSERT_SQL =
-      "INSERT INTO finished_task (campaign_id, id, state, worker_id, digest, stopped, input, summary, attachment) VALUES %s";
   private static final int ATTACHMENTS_PER_PAGE = 64;
   private static final int DIGESTS_PER_PAGE = 10_000;
 
@@ -61,8 +59,7 @@ public final class TaskTable {
               transaction.queryRows(
                   """
           SELECT task_id, state, failure, last_step,
-            (SELECT input FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id),
-            (SELECT summary FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id), late_summary
+            (SELECT input FROM finished_task WHERE campaign_id = waiting.campaign_id AND id = task_id), summary
           FROM waiting_outcome waiting WHERE campaign_id = ? AND sequence < ? ORDER BY sequence
           """,
                   TaskTable::readOutcome,
@@ -85,7 +82,7 @@ public final class TaskTable {
   private static TaskOutcome readOutcome(ResultSet row) throws SQLException {
     Task task = new Task(row.getLong(1), row.getBytes(5));
     return switch (State.valueOf(row.getString(2))) {
-      case LATE -> new TaskOutcome.Late(task, row.getBytes(7));
+      case LATE -> new TaskOutcome.Late(task, row.getBytes(6));
       case COMPLETED, PARTIAL -> new TaskOutcome.Completed(task, row.getBytes(6));
       case FAILED -> new TaskOutcome.Failed(task, row.getString(3), row.getString(4));
       case CONFLICT -> new TaskOutcome.Conflict(task);
@@ -98,7 +95,7 @@ public final class TaskTable {
         transaction ->
             transaction.queryFirst(
                 """
-        SELECT content, input, summary, attachment, digest, stopped, state = 'FAILED'
+        SELECT content, input, summary, attachment, digest, stopped, state = 'FAILED', run_count, error_count
         FROM finished_task JOIN specification USING (campaign_id) WHERE campaign_id = ? AND id = ?
         """,
                 row ->
@@ -111,7 +108,9 @@ public final class TaskTable {
                                 row.getBytes(3),
                                 row.getBytes(4),
                                 row.getLong(5),
-                                row.getBoolean(6))),
+                                row.getBoolean(6),
+                                row.getLong(8),
+                                row.getLong(9))),
                 key.toParameters()));
   }
 

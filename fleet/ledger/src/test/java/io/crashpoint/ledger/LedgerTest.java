@@ -323,4 +323,31 @@ final class LedgerTest extends LedgerFixture {
     }
     assertThatThrownBy(() -> Ledger.openUrl(newerUrl)).hasMessageContaining("schema version 999");
   }
+
+  @Test
+  void keepsOnlyCountersAndDigestOfMergedResult() {
+    submitCampaign(listTasks(2));
+    Lease lease = worker.leaseTask();
+    worker.completeTasks(
+        new Completion(
+            lease, new TaskResult(new byte[] {1, 2}, new byte[] {3}, 7, true, 5, 1), null, null));
+    assertThat(worker.runMerge(listTasks(0)).outcomes())
+        .singleElement()
+        .extracting("summary")
+        .isEqualTo(new byte[] {1, 2});
+
+    assertThat(ledger.tasks().findTask(lease.getKey()).orElseThrow().result())
+        .usingRecursiveComparison()
+        .isEqualTo(new TaskResult(new byte[0], new byte[] {3}, 7, true, 5, 1));
+    List<byte[]> summaries =
+        ledger
+            .database()
+            .runTransaction(
+                transaction ->
+                    transaction.queryRows(
+                        "SELECT summary FROM waiting_outcome WHERE campaign_id = ?",
+                        row -> row.getBytes(1),
+                        lease.campaignId()));
+    assertThat(summaries).isEmpty();
+  }
 }

@@ -125,7 +125,7 @@ final class ReleaseLedgerTest {
           .singleElement()
           .satisfies(campaign -> assertThat(campaign.outcome().verdict()).isEqualTo("pass"));
     }
-    assertThat(queryRows(url, "SELECT late_summary FROM waiting_outcome", row -> row.getBytes(1)))
+    assertThat(queryRows(url, "SELECT summary FROM waiting_outcome", row -> row.getBytes(1)))
         .isEmpty();
   }
 

@@ -103,7 +103,9 @@ public final class FleetTaskRunner implements TaskRunner {
         output,
         compressLines(execution.runLines()),
         searched.summary().totals().getCampaignDigest(),
-        searched.summary().end() == SearchSummary.End.STOPPED);
+        searched.summary().end() == SearchSummary.End.STOPPED,
+        searched.summary().totals().getCompletedCount(),
+        searched.summary().totals().getRunCount(Verdict.ERROR));
   }
 
   private static boolean hasErrors(TaskOutput output) {
@@ -141,13 +143,7 @@ public final class FleetTaskRunner implements TaskRunner {
               + "; put the -D options of check in JAVA_OPTS");
     }
     TaskResult result = stored.result();
-    CampaignTotals totals =
-        result != null
-                && codec.decodeValue(result.summary(), TaskOutput.class)
-                    instanceof TaskOutput.Searched searched
-            ? searched.summary().totals()
-            : null;
-    long runCount = totals == null ? search.task().runCount() : totals.getCompletedCount();
+    long runCount = result == null ? search.task().runCount() : result.runCount();
     AtomicLong listedCount = new AtomicLong();
     // A task's run count determines its runs, so a stopped task is stopped again, not shortened.
     TaskContext context =
@@ -168,12 +164,12 @@ public final class FleetTaskRunner implements TaskRunner {
                 () -> false,
                 lineListener.andThen(line -> listedCount.incrementAndGet()))
             .totals();
-    if (totals != null && repeated.getCampaignDigest() != totals.getCampaignDigest()) {
+    if (result != null && repeated.getCampaignDigest() != result.digest()) {
       throw new IllegalStateException(
           "task "
               + stored.task().id()
               + " gave another digest than the stored one; "
-              + (totals.getRunCount(Verdict.ERROR) + repeated.getRunCount(Verdict.ERROR) > 0
+              + (result.errorCount() + repeated.getRunCount(Verdict.ERROR) > 0
                   ? "its errors depend on the machine"
                   : "the target is not deterministic"));
     }
