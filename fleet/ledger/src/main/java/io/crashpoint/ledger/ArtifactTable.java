@@ -16,6 +16,15 @@ public final class ArtifactTable {
     this.database = database;
   }
 
+  /** Returns {@code hash}; throws {@link IllegalArgumentException} unless it is safe in a path. */
+  public static String checkHash(String hash) {
+    if (!hash.matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException(
+          "artifact hash '" + hash + "' is not 64 lowercase hexadecimal digits");
+    }
+    return hash;
+  }
+
   public static String computeHash(byte[] content) {
     try {
       return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));

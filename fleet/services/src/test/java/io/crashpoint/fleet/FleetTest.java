@@ -81,7 +81,7 @@ final class FleetTest {
   }
 
   @Test
-  void runsListedTasksAndDeletesCachedArtifacts() throws Exception {
+  void runsListedTasksAndKeepsCachedArtifacts() throws Exception {
     startWorker(4, Duration.ofMinutes(1));
     String[] inputs = Collections.nCopies(100, "0").toArray(String[]::new);
     inputs[1] = host.writeArtifact(SyntheticCampaign.encodeText("1\n"));
@@ -93,7 +93,8 @@ final class FleetTest {
     assertThat(attachments.toString(StandardCharsets.UTF_8).lines()).isEqualTo(expected);
     assertThat(host.readTask(id, 1).task().input()).asString().isEqualTo(inputs[1]);
     stopWorkers();
-    assertThat(directory.resolve("worker0/0/artifacts")).isEmptyDirectory();
+    assertThat(directory.resolve("worker0/0/artifacts").toFile().list())
+        .containsExactly(inputs[1] + ".jar");
     assertThat(LedgerAudit.auditCampaign(client, id, logs, Duration.ZERO))
         .isEqualTo(new LedgerAudit(100, 100, 0, 0, 0, 0));
   }

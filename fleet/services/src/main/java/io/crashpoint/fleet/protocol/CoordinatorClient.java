@@ -163,10 +163,7 @@ public final class CoordinatorClient {
   }
 
   public byte[] fetchArtifact(String hash) throws IOException, InterruptedException {
-    if (!hash.matches("[0-9a-f]{64}")) {
-      throw new IllegalArgumentException(
-          "artifact hash '" + hash + "' is not 64 lowercase hexadecimal digits");
-    }
+    ArtifactTable.checkHash(hash);
     byte[] content = sendRequest("GET", "work/artifacts/" + hash, new byte[0], READ_TIMEOUT);
     if (!ArtifactTable.computeHash(content).equals(hash)) {
       throw new IOException("the content of artifact " + hash + " does not have that hash");

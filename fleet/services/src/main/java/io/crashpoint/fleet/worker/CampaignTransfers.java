@@ -3,42 +3,32 @@ package io.crashpoint.fleet.worker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.message.TaskKey;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 
-/**
- * Answers the executor's calls from a coordinator, and caches artifacts while their campaigns are
- * open.
- */
+/** Answers the executor's calls from a coordinator, and caches artifacts. */
 final class CampaignTransfers {
   /** Longer than a failover of the store. */
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private static final long CACHED_BYTES = 32 << 20;
+  private static final long MAX_UNUSED_JAR_BYTES = 1L << 30;
 
   private final CoordinatorClient client;
-  private final Path directory;
+  private final JarCache jars;
   private final Cache<String, byte[]> contents =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_BYTES)
           .weigher((String hash, byte[] content) -> content.length)
           .expireAfterAccess(TIMEOUT)
           .build();
-  private final Map<Path, Set<String>> campaignIdsByFile = new HashMap<>();
 
-  /** Deletes what an earlier process has left in {@code directory}. */
   CampaignTransfers(CoordinatorClient client, Path directory) throws IOException {
     this.client = client;
-    this.directory = PrivateDirectories.createEmptyDirectory(directory).toAbsolutePath();
+    jars = new JarCache(directory, MAX_UNUSED_JAR_BYTES);
   }
 
   byte[] answerCall(ExecutorMessage.Call call) throws IOException, InterruptedException {
@@ -58,7 +48,7 @@ final class CampaignTransfers {
                   TIMEOUT, () -> client.uploadArtifact(call.campaignId(), call.argument()))
               .getBytes(StandardCharsets.UTF_8);
       case LOCATE_ARTIFACT ->
-          saveFile(call.campaignId(), readText(call), readArtifact(readText(call)))
+          jars.locateJar(call.campaignId(), readText(call), () -> fetchArtifact(readText(call)))
               .toString()
               .getBytes(StandardCharsets.UTF_8);
     };
@@ -68,38 +58,20 @@ final class CampaignTransfers {
     return new String(call.argument(), StandardCharsets.UTF_8);
   }
 
+  private byte[] fetchArtifact(String hash) throws IOException, InterruptedException {
+    return client.retryRequest(TIMEOUT, () -> client.fetchArtifact(hash));
+  }
+
   private byte[] readArtifact(String hash) throws IOException, InterruptedException {
     byte[] content = contents.getIfPresent(hash);
     if (content == null) {
-      content = client.retryRequest(TIMEOUT, () -> client.fetchArtifact(hash));
+      content = fetchArtifact(hash);
       contents.put(hash, content);
     }
     return content;
   }
 
-  private synchronized Path saveFile(String campaignId, String hash, byte[] content)
-      throws IOException {
-    Path file = directory.resolve(hash + ".jar");
-    if (!campaignIdsByFile.containsKey(file)) {
-      try {
-        Files.write(file, content);
-      } catch (IOException exception) {
-        Files.deleteIfExists(file);
-        throw exception;
-      }
-    }
-    campaignIdsByFile.computeIfAbsent(file, unused -> new HashSet<>()).add(campaignId);
-    return file;
-  }
-
-  /** Deletes the files that only {@code campaignId} uses. */
-  synchronized void closeCampaign(String campaignId) {
-    campaignIdsByFile.forEach(
-        (file, campaignIds) -> {
-          if (campaignIds.remove(campaignId) && campaignIds.isEmpty()) {
-            file.toFile().delete();
-          }
-        });
-    campaignIdsByFile.values().removeIf(Set::isEmpty);
+  void closeCampaign(String campaignId) {
+    jars.closeCampaign(campaignId);
   }
 }
