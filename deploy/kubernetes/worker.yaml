@@ -3,7 +3,7 @@ kind: Deployment
 metadata:
   name: crashpoint-worker
 spec:
-  replicas: 10
+  # Without replicas, another apply keeps the number that kubectl scale has set.
   selector:
     matchLabels: {app: crashpoint-worker}
   template:

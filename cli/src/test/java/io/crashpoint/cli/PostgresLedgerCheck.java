@@ -262,4 +262,19 @@ final class PostgresLedgerCheck {
     new Thread(task).start();
     return task;
   }
+
+  @Test
+  void leavesNoSessionWaitingForLongLock() throws Exception {
+    try (Connection holder = DriverManager.getConnection(store.readUrl())) {
+      holder.createStatement().execute("SELECT pg_advisory_lock(hashtext('crashpoint'))");
+      assertThatThrownBy(() -> ledger.database().runLockedTransaction(transaction -> true))
+          .isInstanceOf(LedgerException.class);
+      assertThat(
+              holder
+                  .createStatement()
+                  .executeQuery("SELECT FROM pg_locks WHERE NOT granted")
+                  .next())
+          .isFalse();
+    }
+  }
 }

@@ -349,11 +349,15 @@ public final class CoordinatorClient {
             + status
             + ": "
             + new String(response.body(), StandardCharsets.UTF_8);
+    // No coordinator answers an exchange with these, so they come from a proxy or a load balancer.
+    if (path.equals(EXCHANGE_PATH) && status == 413) {
+      throw new RequestTooLargeException(
+          "a proxy refused a request of " + body.length + " bytes: " + message);
+    }
+    if (path.equals(EXCHANGE_PATH) && (status == 403 || status == 404)) {
+      throw new IOException(message);
+    }
     if (status == 404) {
-      // Every coordinator has this route, so the answer is that of a load balancer without one.
-      if (path.equals(EXCHANGE_PATH)) {
-        throw new IOException(message);
-      }
       throw new NotFoundException(message);
     }
     // During an upgrade or a change of token, another coordinator may accept the request.

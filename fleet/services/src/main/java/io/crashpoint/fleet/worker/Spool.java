@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,12 +57,7 @@ final class Spool {
               + encoded.length
               + " bytes, but a fleet accepts at most "
               + MAX_COMPLETION_BYTES;
-      addTask(
-          new ExecutedTask(
-              Completion.createFailure(executed.completion().lease(), message, ""),
-              executed.startedAtMillis(),
-              executed.elapsedMillis(),
-              executed.cpuMillis()));
+      addFailure(executed, message);
       return;
     }
     entries.put(executed.getKey(), new Entry(executed, encoded.length));
@@ -70,6 +66,20 @@ final class Spool {
     } catch (IOException exception) {
       reportFailure(exception);
     }
+  }
+
+  /** Replaces the completion of {@code key} by a failure with {@code message}. */
+  void discardResult(TaskKey key, String message) {
+    addFailure(Objects.requireNonNull(entries.get(key)).executed(), message);
+  }
+
+  private void addFailure(ExecutedTask executed, String message) {
+    addTask(
+        new ExecutedTask(
+            Completion.createFailure(executed.completion().lease(), message, ""),
+            executed.startedAtMillis(),
+            executed.elapsedMillis(),
+            executed.cpuMillis()));
   }
 
   boolean containsTask(TaskKey key) {

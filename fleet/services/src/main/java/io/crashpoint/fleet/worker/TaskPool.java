@@ -216,6 +216,11 @@ final class TaskPool implements AutoCloseable {
     }
   }
 
+  /** Turns a result that cannot be delivered into a failure, so that it blocks no heartbeat. */
+  synchronized void discardResult(TaskKey key, String message) {
+    spool.discardResult(key, message);
+  }
+
   synchronized void recordLostContact() {
     connected = false;
     executedMillis.clear();

@@ -2,6 +2,7 @@ package io.crashpoint.fleet.worker;
 
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.RequestTooLargeException;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.message.Exchange;
 import java.io.IOException;
@@ -106,12 +107,16 @@ public final class Worker {
   /** Returns null, after a random delay, if no coordinator answers. */
   private Exchange.@Nullable Response exchangeTasks(TaskPool pool, boolean leaving)
       throws InterruptedException {
+    Exchange.Request request = pool.createRequest(leaving);
     try {
-      Exchange.Request request = pool.createRequest(leaving);
       Exchange.Response response = client.exchangeTasks(request);
       pool.applyResponse(request, response);
       return response;
     } catch (IOException exception) {
+      if (exception instanceof RequestTooLargeException && request.completions().size() == 1) {
+        pool.discardResult(
+            request.completions().get(0).lease().getKey(), String.valueOf(exception.getMessage()));
+      }
       pool.recordLostContact();
       logFailure(exception);
       Thread.sleep(ThreadLocalRandom.current().nextInt(50, 500));
