@@ -20,5 +20,5 @@ A sweep now [delays each kind of recovery](../sweep-timings.md#delayed-recoverie
 rejects a library that acts during its recovery no longer depends on the seed.
 
 Which further rules that library breaks still does. A run ends at its first violation, and each microsecond of a restart is another timing.
-No finite sweep has them all, and neither would a cluster run for each of the 270,000 second crashes. With the seed 5, the mutant now breaks three rules,
-none of which is `incoherent-recovery`. Other timings are left to generated runs.
+No finite sweep has them all, and neither would a cluster run for each of the 270,000 second crashes. With the seed 5, the mutant now breaks two rules,
+neither of which is `incoherent-recovery`. Other timings are left to generated runs.

@@ -101,7 +101,7 @@ class MicroRaftIT {
             .setOut(new PrintWriter(output))
             .execute("verify-target", "--target", target, "--runs", "4");
     assertThat(output.toString().lines().filter(line -> !line.startsWith("unused")))
-        .hasSize(14)
+        .hasSize(15)
         .allMatch(line -> line.startsWith("passed"));
     assertThat(output.toString())
         .containsPattern("unused +capabilities: .*IO_ERROR_HANDLING")
