@@ -366,7 +366,7 @@ steps:
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
-    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group)
+    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
         .finding();
   }
 }

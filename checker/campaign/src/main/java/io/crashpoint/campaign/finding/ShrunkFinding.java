@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.finding;
 
+import java.util.function.BooleanSupplier;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -70,6 +71,7 @@ public record ShrunkFinding(
    * @param changedMethods see {@link Baseline#listSuspectedChanges}
    * @param replayCommand the command that the finding's page shows
    * @param reportTime see {@link CampaignReport#time}
+   * @param overdue once true, only the runs that the finding's file and evidence need are made
    * @throws IllegalStateException if the example does not replay
    */
   public static ShrunkFinding shrinkGroup(
@@ -79,7 +81,8 @@ public record ShrunkFinding(
       FindingGroup group,
       Set<String> changedMethods,
       String replayCommand,
-      Instant reportTime) {
+      Instant reportTime,
+      BooleanSupplier overdue) {
     return WatchedTask.callWatched(
         "shrinking",
         () -> {
@@ -88,9 +91,9 @@ public record ShrunkFinding(
           ScenarioFactory factory = build.createFactory(config);
           Shrinker.Result shrunk =
               KillTrial.replacePowerLoss(
-                  target, factory, Shrinker.shrinkGroup(target, factory, config.isSweep(), group));
+                  target, factory, Shrinker.shrinkGroup(target, factory, config.isSweep(), group, overdue));
           Finding finding =
-              PreemptionTrial.addPreemptions(target, shrunk.finding(), shrunk.statistics());
+              overdue.getAsBoolean() ? shrunk.finding() : PreemptionTrial.addPreemptions(target, shrunk.finding(), shrunk.statistics());
           List<CodeLocation> locations =
               SuspectRanker.rankLocations(
                   target,
@@ -98,7 +101,8 @@ public record ShrunkFinding(
                   finding,
                   shrunk.symptomEventCount(),
                   group.examples().stream().map(run -> run.createScenario(factory)).toList(),
-                  changedMethods);
+                  changedMethods,
+ overdue);
           if (!isMain) {
             CampaignConfig ownConfig =
                 ConfigReader.parse(

@@ -50,6 +50,9 @@ public final class LocalCampaign {
   /** After the time limit, a run that makes no progress for this long is an error. */
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(60);
 
+  /** This long after the time limit, findings are reported as far as they have been shrunk. */
+  private static final Duration SHRINK_TIMEOUT = Duration.ofMinutes(2);
+
   /** Threads start one by one, since a run costs ten times as much before its code is compiled. */
   private static final Duration THREAD_START_INTERVAL = Duration.ofMillis(400);
 
@@ -277,7 +280,10 @@ public final class LocalCampaign {
   }
 
   private CampaignTaskExecutor.Execution executeTask(RunningTask running) {
-    BooleanSupplier overdue = () -> running.stopRequested && running.overtime.hasExpired();
+    BooleanSupplier overdue =
+        running.task instanceof CampaignTask.Shrink
+            ? () -> getElapsedNanos() - timeLimitNanos > SHRINK_TIMEOUT.toNanos()
+            : () -> running.stopRequested && running.overtime.hasExpired();
     try {
       return executor.executeTask(running.task, running, overdue);
     } catch (IOException | InterruptedException | RuntimeException | Error failure) {
@@ -298,8 +304,8 @@ public final class LocalCampaign {
       if (log != null && !wasStopped && finished.task().task().isMainSearch()) {
         log.appendTask(finished.execution());
       }
-      progressListener.accept(StateReports.createProgress(inputs, state));
     }
+    progressListener.accept(StateReports.createProgress(inputs, state));
     for (RunningTask running : runningById.values()) {
       running.stopRequested = shouldStop(running.task);
       running.overtime.addSample(getElapsedNanos() - timeLimitNanos);

@@ -56,7 +56,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
     replayJvms = new ReplayJvmPool(build);
   }
 
-  /** Once {@code overdue} is true, a search gives up its run in progress as an error. */
+  /** Once {@code overdue} is true, a search gives up its run in progress as an error, and a finding is shrunk no further. */
   public Execution executeTask(CampaignTask task, TaskContext context, BooleanSupplier overdue)
       throws IOException, InterruptedException {
     List<String> differingNames =
@@ -75,18 +75,18 @@ public final class CampaignTaskExecutor implements AutoCloseable {
           new TaskOutput.Searched(runSearch(search, context, overdue, runLines::add)), runLines);
     }
     try (RunStarts unused = new RunStarts(() -> context.startStep(""))) {
-      return new Execution(runOtherTask(task), List.of());
+      return new Execution(runOtherTask(task, overdue), List.of());
     } catch (RuntimeException exception) {
       return new Execution(new TaskOutput.Failed(exception.toString(), ""), List.of());
     }
   }
 
-  private TaskOutput runOtherTask(CampaignTask task) throws IOException, InterruptedException {
+  private TaskOutput runOtherTask(CampaignTask task, BooleanSupplier overdue) throws IOException, InterruptedException {
     if (task instanceof CampaignTask.Rerun rerun) {
       return new TaskOutput.Reran(
           FindingRerun.rerunFinding(build, inputs.listEarlierFindings().get(rerun.findingIndex())));
     } else if (task instanceof CampaignTask.Shrink shrink) {
-      return new TaskOutput.Shrunk(shrinkGroup(shrink));
+      return new TaskOutput.Shrunk(shrinkGroup(shrink, overdue));
     } else if (task instanceof CampaignTask.Confirm confirm) {
       return new TaskOutput.Confirmed(confirm.finding().confirmInFreshJvm(replayJvms));
     } else if (task instanceof CampaignTask.Repeat repeat) {
@@ -183,7 +183,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
             new RunExecutor(build.createCampaign(inputs.getSearchConfig(index)), build.target()));
   }
 
-  private ShrunkFinding shrinkGroup(CampaignTask.Shrink task) {
+  private ShrunkFinding shrinkGroup(CampaignTask.Shrink task, BooleanSupplier overdue) {
     Baseline baseline = inputs.baseline();
     return ShrunkFinding.shrinkGroup(
         build,
@@ -194,7 +194,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         inputs
             .provenance()
             .formatPortableCommand(inputs.findingsDirectory().resolve(task.group().id() + ".yaml")),
-        Instant.ofEpochMilli(inputs.startTimeMillis()));
+        Instant.ofEpochMilli(inputs.startTimeMillis()), overdue);
   }
 
   private long repeatRun(String seed) {

@@ -1,5 +1,10 @@
 package io.crashpoint.explorer.execution;
 
+import io.crashpoint.triage.probe.BoundedReplay;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
 import static io.crashpoint.explorer.TestTargets.CORRECT;
 import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
@@ -80,6 +85,34 @@ class ShrinkerTest {
   }
 
   @Test
+  void overdueFindingIsReportedUnshrunkAndReplays() {
+    RunExecutor executor = createExecutor(ONE_START, CONFIG);
+    FindingGroup group = findGroup(executor);
+
+    Finding finding =
+        Shrinker.shrinkGroup(
+                executor.getTarget(), executor.getScenarioFactory(), false, group, () -> true)
+            .finding();
+
+    assertThat(finding.scenario().steps())
+        .hasSizeGreaterThan(shrinkGroup(executor, group).scenario().steps().size());
+    assertThat(replaySeed(executor, finding.seed()).traceDigest()).isEqualTo(finding.traceDigest());
+  }
+
+  @Test
+  void variantIsAbandonedAtItsEventLimit() {
+    Scenario scenario =
+        createExecutor(CORRECT, "steps: [{write: 3}]")
+            .getScenarioFactory()
+            .createScenario(Schedule.createFresh(0, 1));
+    long eventCount =
+        Simulation.runScenario(CORRECT, scenario, RunListener.NONE).statistics().getEventCount();
+
+    assertThat(BoundedReplay.runScenario(CORRECT, scenario, eventCount)).isPresent();
+    assertThat(BoundedReplay.runScenario(CORRECT, scenario, eventCount - 1)).isEmpty();
+  }
+
+  @Test
   void keepsWhatAStallNeedsUnderTheFullTimeouts() {
     String config =
         """
@@ -148,7 +181,7 @@ class ShrinkerTest {
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
-    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group)
+    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
         .finding();
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.triage.attribution;
 
+import io.crashpoint.triage.probe.BoundedReplay;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
@@ -344,13 +345,14 @@ public final class Attributor {
     if (!scenario.masks().contains(noCrash) && firstSymptom.isWrongContent()) {
       // The node may have been about to report the wrong snapshot that its recovery found.
       Scenario uncrashed = scenario.withAddedMasks(List.of(noCrash));
-      RunOutcome result = Simulation.runScenario(target, uncrashed, RunListener.NONE);
-      Violation violation = result.violation();
-      if (violation != null
+      RunOutcome result =
+          BoundedReplay.runScenario(target, uncrashed, action.getEventIndex() + MAX_EVENT_DISTANCE)
+              .orElse(null);
+      Violation violation = result == null ? null : result.violation();
+      if (result != null && violation != null
           && new Symptom(violation, "").isWrongSnapshot()
           && violation.node() == node
           && violation.incarnation() == first.incarnation()
-          && result.statistics().getEventCount() <= action.getEventIndex() + MAX_EVENT_DISTANCE
           && result.traceDigest() != outcome.traceDigest()) {
         return findCauses(target, uncrashed, result);
       }

@@ -1,5 +1,7 @@
 package io.crashpoint.triage.attribution;
 
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.triage.probe.BoundedReplay;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.Violation;
@@ -55,8 +57,8 @@ final class ErrorTrials {
         keptCount < errors.size() && keptCount <= MAX_KEPT_ERROR_COUNT;
         keptCount++) {
       Violation actual =
-          Simulation.runScenario(target, skipErrors(errors, keptCount), RunListener.NONE)
-              .violation();
+          BoundedReplay.runScenario(target, skipErrors(errors, keptCount), BoundedReplay.computeEventLimit(history.getEventCount()))
+              .map(RunOutcome::violation).orElse(null);
       if (actual != null
           && actual.node() == expected.node()
           && actual.incarnation() == expected.incarnation()

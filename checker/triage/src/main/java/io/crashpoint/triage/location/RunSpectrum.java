@@ -36,7 +36,8 @@ final class RunSpectrum implements RunListener {
 
   /** Is told of each event, and may sample it. */
   interface Sampler {
-    void onEvent(long eventIndex, String eventKind, Supplier<Sample> sample);
+    /** {@code probeCost} is the run's {@link #getProbeCost} so far. */
+    void onEvent(long eventIndex, String eventKind, long probeCost, Supplier<Sample> sample);
   }
 
   private static final class Clock {
@@ -118,6 +119,7 @@ final class RunSpectrum implements RunListener {
     sampler.onEvent(
         clusterClock.eventCount - 1L,
         kind,
+        getProbeCost(),
         () -> new Sample(kind, clock.computeAges(), clusterClock.computeAges()));
     clock.eventCount++;
     clusterClock.eventCount++;

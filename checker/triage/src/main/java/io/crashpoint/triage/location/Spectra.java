@@ -1,5 +1,7 @@
 package io.crashpoint.triage.location;
 
+import java.util.function.BooleanSupplier;
+import io.crashpoint.triage.probe.EventLimitException;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
@@ -33,6 +35,11 @@ final class Spectra {
 
   /** A run with more work for each event, as with large snapshots, is charged by its work. */
   private static final int MAX_WORK_PER_EVENT = 100;
+
+  /**
+   * In events; a few CPU seconds. A busy loop records no event, and is many times slower with probes.
+   */
+  private static final long MAX_RUN_PROBE_COST = 200_000;
 
   /** A prime, so that the samples do not follow the period of the heartbeats. */
   private static final int SAMPLE_INTERVAL = 53;
@@ -85,6 +92,7 @@ final class Spectra {
   private record PendingSample(long eventIndex, RunSpectrum.Sample sample, Ages destination) {}
 
   private final LoadedTarget target;
+  private final BooleanSupplier overdue;
   private final int eventCost;
   private final String findingId;
   private final Set<String> symptomIds;
@@ -99,7 +107,11 @@ final class Spectra {
   private int failingRunCount;
   private long failingProbeCost;
 
-  Spectra(LoadedTarget target, String findingId, Set<String> symptomIds) {
+  /** Whether a run of the current source has exceeded {@link #MAX_RUN_PROBE_COST}. */
+  private boolean probeLimitReached;
+
+  Spectra(LoadedTarget target, String findingId, Set<String> symptomIds, BooleanSupplier overdue) {
+    this.overdue = overdue;
     this.target = target;
     eventCost = target.getThreadMode() == ThreadMode.SIMULATED ? THREADED_EVENT_COST : 1;
     this.symptomIds = symptomIds;
@@ -114,7 +126,10 @@ final class Spectra {
     long remainingEventCount =
         source.eventBudget / eventCost - (source == Source.ORDINARY ? 0 : failingProbeCost);
     Iterator<Scenario> iterator = scenarios.iterator();
+    probeLimitReached = false;
     while (remainingEventCount > 0
+        && !probeLimitReached
+        && !overdue.getAsBoolean()
         && (needsPassingRuns || failingRunCount < maxFailingRunCount)
         && iterator.hasNext()) {
       try {
@@ -152,11 +167,12 @@ final class Spectra {
     RunSpectrum spectrum =
         new RunSpectrum(
             outcomes,
-            (eventIndex, kind, sample) -> {
+            (eventIndex, kind, probeCost, sample) -> {
               if (isOrdinary) {
                 addSamplesBefore(eventIndex - FAILURE_EVENT_COUNT, pending);
               }
-              if (eventIndex == source.maxRunEventCount / eventCost) {
+              probeLimitReached = probeCost > MAX_RUN_PROBE_COST;
+              if (probeLimitReached || eventIndex == source.maxRunEventCount / eventCost) {
                 if (isOrdinary) {
                   ordinaryRunEnds.addAges(sample.get().clusterAges());
                 }
@@ -209,14 +225,16 @@ final class Spectra {
     RunSpectrum spectrum =
         new RunSpectrum(
             outcomes,
-            (eventIndex, kind, sample) -> {
+            (eventIndex, kind, probeCost, sample) -> {
+              boolean isLast = eventIndex == lastIndex || probeCost > MAX_RUN_PROBE_COST;
               for (int anchor = 0; anchor < ANCHOR_COUNT; anchor++) {
-                if (eventIndex == Math.min(lastIndex, indexes.get(anchor))) {
+                long anchorIndex = indexes.get(anchor);
+                if (eventIndex == anchorIndex || (isLast && eventIndex < anchorIndex)) {
                   anchors.get(anchor).failing().addSample(sample.get());
                   anchors.get(anchor).eventKinds().add(kind);
                 }
               }
-              if (eventIndex == lastIndex) {
+              if (isLast) {
                 throw new EventLimitException();
               }
             });

@@ -1,5 +1,6 @@
 package io.crashpoint.triage.location;
 
+import java.util.function.BooleanSupplier;
 import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.coverage.CoverageSite;
@@ -95,6 +96,7 @@ public final class SuspectRanker {
    *     stall is evident
    * @param otherRuns unshrunk scenarios that show the finding
    * @param changedMethods those that differ from a build on which it was not found
+   * @param overdue once true, no further run is made for comparison
    */
   public static List<CodeLocation> rankLocations(
       LoadedTarget target,
@@ -102,9 +104,10 @@ public final class SuspectRanker {
       Finding finding,
       long eventCount,
       List<Scenario> otherRuns,
-      Set<String> changedMethods) {
+      Set<String> changedMethods,
+      BooleanSupplier overdue) {
     Scenario scenario = finding.scenario();
-    Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds());
+    Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds(), overdue);
     spectra.addFailingRun(scenario, finding.cause(), eventCount);
     spectra.addRuns(
         Spectra.Source.EXAMPLES,

@@ -19,7 +19,7 @@ import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.finding.ReplayMismatchException;
 import io.crashpoint.triage.finding.RunFinding;
-import io.crashpoint.triage.location.EventLimitException;
+import io.crashpoint.triage.probe.EventLimitException;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.Prober;
 import java.util.ArrayList;

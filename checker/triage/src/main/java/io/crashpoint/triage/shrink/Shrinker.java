@@ -1,5 +1,6 @@
 package io.crashpoint.triage.shrink;
 
+import java.util.function.BooleanSupplier;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.generation.ScenarioFactory;
@@ -22,7 +23,7 @@ import java.util.function.Function;
 
 /**
  * Shrinks a violating run: its faults, steps, settings, operation counts and lost writes. The
- * result is a function of the run alone.
+ * result is a function of the run alone, unless its host declares it overdue.
  */
 public final class Shrinker {
   /** In the units of {@link RunStatistics#getWork}; about ten CPU seconds. */
@@ -66,11 +67,13 @@ public final class Shrinker {
   }
 
   private final Reproducer reproducer;
+  private final BooleanSupplier overdue;
   private final ShrinkState state;
   private long unchargedWork;
   private long workBudget;
 
-  private Shrinker(Reproducer reproducer) {
+  private Shrinker(Reproducer reproducer, BooleanSupplier overdue) {
+    this.overdue = overdue;
     this.reproducer = reproducer;
     state = new ShrinkState(reproducer);
   }
@@ -79,11 +82,12 @@ public final class Shrinker {
    * Returns {@code group} with its shortest example shrunk.
    *
    * @param keepsNode whether the violation must stay on its node, as that of a sweep must
+   * @param overdue once true, the smallest run so far is returned
    * @throws IllegalStateException if the example does not replay to its trace digest
    */
   public static Result shrinkGroup(
-      LoadedTarget target, ScenarioFactory factory, boolean keepsNode, FindingGroup group) {
-    Shrinker shrinker = new Shrinker(new Reproducer(target, factory, keepsNode, group.example()));
+      LoadedTarget target, ScenarioFactory factory, boolean keepsNode, FindingGroup group, BooleanSupplier overdue) {
+    Shrinker shrinker = new Shrinker(new Reproducer(target, factory, keepsNode, group.example()), overdue);
     shrinker.shrinkRun(target.getTarget().getSettingChoices());
     Trial shrunk = shrinker.state.getBest();
 
@@ -207,7 +211,7 @@ public final class Shrinker {
    * Returns whether one more trial keeps the work since {@code startWork} within {@code maxWork}.
    */
   private boolean hasBudget(long startWork, long maxWork) {
-    return reproducer.getWork() + state.getBest().work() - startWork <= maxWork;
+    return reproducer.getWork() + state.getBest().work() - startWork <= maxWork && !overdue.getAsBoolean();
   }
 
   private long computeMaxFailedWork() {

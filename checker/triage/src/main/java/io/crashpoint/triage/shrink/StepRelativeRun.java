@@ -13,7 +13,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
-import io.crashpoint.triage.location.EventLimitException;
+import io.crashpoint.triage.probe.EventLimitException;
 import io.crashpoint.triage.probe.CaptureBudget;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;

@@ -1,4 +1,4 @@
-package io.crashpoint.triage.location;
+package io.crashpoint.triage.probe;
 
 /** A listener throws this at an event to abandon its run. The simulation halts, and rethrows it. */
 public final class EventLimitException extends RuntimeException {
