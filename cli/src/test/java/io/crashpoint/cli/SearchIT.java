@@ -366,7 +366,8 @@ steps:
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
-    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
+    return Shrinker.shrinkGroup(
+            executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
         .finding();
   }
 }

@@ -1,6 +1,5 @@
 package io.crashpoint.campaign.finding;
 
-import java.util.function.BooleanSupplier;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * A finding that is shrunk and located, as plain values. Each method runs on the calling thread or
@@ -91,9 +91,13 @@ public record ShrunkFinding(
           ScenarioFactory factory = build.createFactory(config);
           Shrinker.Result shrunk =
               KillTrial.replacePowerLoss(
-                  target, factory, Shrinker.shrinkGroup(target, factory, config.isSweep(), group, overdue));
+                  target,
+                  factory,
+                  Shrinker.shrinkGroup(target, factory, config.isSweep(), group, overdue));
           Finding finding =
-              overdue.getAsBoolean() ? shrunk.finding() : PreemptionTrial.addPreemptions(target, shrunk.finding(), shrunk.statistics());
+              overdue.getAsBoolean()
+                  ? shrunk.finding()
+                  : PreemptionTrial.addPreemptions(target, shrunk.finding(), shrunk.statistics());
           List<CodeLocation> locations =
               SuspectRanker.rankLocations(
                   target,
@@ -102,7 +106,7 @@ public record ShrunkFinding(
                   shrunk.symptomEventCount(),
                   group.examples().stream().map(run -> run.createScenario(factory)).toList(),
                   changedMethods,
- overdue);
+                  overdue);
           if (!isMain) {
             CampaignConfig ownConfig =
                 ConfigReader.parse(

@@ -56,7 +56,10 @@ public final class CampaignTaskExecutor implements AutoCloseable {
     replayJvms = new ReplayJvmPool(build);
   }
 
-  /** Once {@code overdue} is true, a search gives up its run in progress as an error, and a finding is shrunk no further. */
+  /**
+   * Once {@code overdue} is true, a search gives up its run in progress as an error, and a finding
+   * is shrunk no further.
+   */
   public Execution executeTask(CampaignTask task, TaskContext context, BooleanSupplier overdue)
       throws IOException, InterruptedException {
     List<String> differingNames =
@@ -81,7 +84,8 @@ public final class CampaignTaskExecutor implements AutoCloseable {
     }
   }
 
-  private TaskOutput runOtherTask(CampaignTask task, BooleanSupplier overdue) throws IOException, InterruptedException {
+  private TaskOutput runOtherTask(CampaignTask task, BooleanSupplier overdue)
+      throws IOException, InterruptedException {
     if (task instanceof CampaignTask.Rerun rerun) {
       return new TaskOutput.Reran(
           FindingRerun.rerunFinding(build, inputs.listEarlierFindings().get(rerun.findingIndex())));
@@ -194,7 +198,8 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         inputs
             .provenance()
             .formatPortableCommand(inputs.findingsDirectory().resolve(task.group().id() + ".yaml")),
-        Instant.ofEpochMilli(inputs.startTimeMillis()), overdue);
+        Instant.ofEpochMilli(inputs.startTimeMillis()),
+        overdue);
   }
 
   private long repeatRun(String seed) {

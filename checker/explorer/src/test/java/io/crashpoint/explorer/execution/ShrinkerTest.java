@@ -1,10 +1,5 @@
 package io.crashpoint.explorer.execution;
 
-import io.crashpoint.triage.probe.BoundedReplay;
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.simulator.Simulation;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.step.Scenario;
 import static io.crashpoint.explorer.TestTargets.CORRECT;
 import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
@@ -17,8 +12,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.OperationCallback;
@@ -26,6 +25,7 @@ import io.crashpoint.target.TargetNode;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.probe.BoundedReplay;
 import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -177,11 +177,12 @@ class ShrinkerTest {
   void refusesAnExampleThatDoesNotReplay() {
     FindingGroup group = findGroup(createExecutor(ONE_START, CONFIG));
     assertThatThrownBy(() -> shrinkGroup(createExecutor(CORRECT, CONFIG), group))
-        .hasMessageContaining("not deterministic");
+        .hasMessageContaining("depends on state outside the simulation");
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
-    return Shrinker.shrinkGroup(executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
+    return Shrinker.shrinkGroup(
+            executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
         .finding();
   }
 }

@@ -1,6 +1,5 @@
 package io.crashpoint.triage.attribution;
 
-import io.crashpoint.triage.probe.BoundedReplay;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
@@ -17,6 +16,7 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.ReplayMismatchException;
+import io.crashpoint.triage.probe.BoundedReplay;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -349,7 +349,8 @@ public final class Attributor {
           BoundedReplay.runScenario(target, uncrashed, action.getEventIndex() + MAX_EVENT_DISTANCE)
               .orElse(null);
       Violation violation = result == null ? null : result.violation();
-      if (result != null && violation != null
+      if (result != null
+          && violation != null
           && new Symptom(violation, "").isWrongSnapshot()
           && violation.node() == node
           && violation.incarnation() == first.incarnation()

@@ -1,7 +1,5 @@
 package io.crashpoint.triage.attribution;
 
-import io.crashpoint.simulator.RunOutcome;
-import io.crashpoint.triage.probe.BoundedReplay;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.Violation;
@@ -11,8 +9,9 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.probe.BoundedReplay;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -57,8 +56,12 @@ final class ErrorTrials {
         keptCount < errors.size() && keptCount <= MAX_KEPT_ERROR_COUNT;
         keptCount++) {
       Violation actual =
-          BoundedReplay.runScenario(target, skipErrors(errors, keptCount), BoundedReplay.computeEventLimit(history.getEventCount()))
-              .map(RunOutcome::violation).orElse(null);
+          BoundedReplay.runScenario(
+                  target,
+                  skipErrors(errors, keptCount),
+                  BoundedReplay.computeEventLimit(history.getEventCount()))
+              .map(RunOutcome::violation)
+              .orElse(null);
       if (actual != null
           && actual.node() == expected.node()
           && actual.incarnation() == expected.incarnation()

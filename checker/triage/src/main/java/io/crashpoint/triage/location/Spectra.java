@@ -1,7 +1,5 @@
 package io.crashpoint.triage.location;
 
-import java.util.function.BooleanSupplier;
-import io.crashpoint.triage.probe.EventLimitException;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.Scenario;
@@ -9,6 +7,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.probe.EventLimitException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.HashMap;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +37,8 @@ final class Spectra {
   private static final int MAX_WORK_PER_EVENT = 100;
 
   /**
-   * In events; a few CPU seconds. A busy loop records no event, and is many times slower with probes.
+   * In events; a few CPU seconds. A busy loop records no event, and is many times slower with
+   * probes.
    */
   private static final long MAX_RUN_PROBE_COST = 200_000;
 

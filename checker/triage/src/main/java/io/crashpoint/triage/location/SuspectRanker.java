@@ -1,6 +1,5 @@
 package io.crashpoint.triage.location;
 
-import java.util.function.BooleanSupplier;
 import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.coverage.CoverageSite;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -107,7 +107,8 @@ public final class SuspectRanker {
       Set<String> changedMethods,
       BooleanSupplier overdue) {
     Scenario scenario = finding.scenario();
-    Spectra spectra = new Spectra(target, finding.cause().id(), finding.group().symptomIds(), overdue);
+    Spectra spectra =
+        new Spectra(target, finding.cause().id(), finding.group().symptomIds(), overdue);
     spectra.addFailingRun(scenario, finding.cause(), eventCount);
     spectra.addRuns(
         Spectra.Source.EXAMPLES,

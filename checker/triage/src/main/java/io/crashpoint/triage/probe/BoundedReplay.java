@@ -22,7 +22,9 @@ public final class BoundedReplay implements RunListener {
     remainingEventCount = maxEventCount;
   }
 
-  /** Returns the event limit for variants of a run that violated after {@code eventCount} events. */
+  /**
+   * Returns the event limit for variants of a run that violated after {@code eventCount} events.
+   */
   public static long computeEventLimit(long eventCount) {
     return MAX_EVENT_FACTOR * eventCount + EXTRA_EVENT_COUNT;
   }

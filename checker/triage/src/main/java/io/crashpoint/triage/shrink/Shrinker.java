@@ -1,6 +1,5 @@
 package io.crashpoint.triage.shrink;
 
-import java.util.function.BooleanSupplier;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.generation.ScenarioFactory;
@@ -18,6 +17,7 @@ import io.crashpoint.triage.finding.FindingGroup;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -86,8 +86,13 @@ public final class Shrinker {
    * @throws IllegalStateException if the example does not replay to its trace digest
    */
   public static Result shrinkGroup(
-      LoadedTarget target, ScenarioFactory factory, boolean keepsNode, FindingGroup group, BooleanSupplier overdue) {
-    Shrinker shrinker = new Shrinker(new Reproducer(target, factory, keepsNode, group.example()), overdue);
+      LoadedTarget target,
+      ScenarioFactory factory,
+      boolean keepsNode,
+      FindingGroup group,
+      BooleanSupplier overdue) {
+    Shrinker shrinker =
+        new Shrinker(new Reproducer(target, factory, keepsNode, group.example()), overdue);
     shrinker.shrinkRun(target.getTarget().getSettingChoices());
     Trial shrunk = shrinker.state.getBest();
 
@@ -211,7 +216,8 @@ public final class Shrinker {
    * Returns whether one more trial keeps the work since {@code startWork} within {@code maxWork}.
    */
   private boolean hasBudget(long startWork, long maxWork) {
-    return reproducer.getWork() + state.getBest().work() - startWork <= maxWork && !overdue.getAsBoolean();
+    return reproducer.getWork() + state.getBest().work() - startWork <= maxWork
+        && !overdue.getAsBoolean();
   }
 
   private long computeMaxFailedWork() {

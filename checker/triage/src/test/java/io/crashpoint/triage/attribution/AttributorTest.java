@@ -330,7 +330,7 @@ class AttributorTest {
     RunOutcome outcome = runScenario(addBug(FaultyStorage::omitFileSync), scenario);
 
     assertThatThrownBy(() -> Attributor.findCauses(raft, scenario, outcome))
-        .hasMessageContaining("not deterministic");
+        .hasMessageContaining("depends on state outside the simulation");
   }
 
   private static NodeEnvironment hideRecoveredVote(NodeEnvironment environment) {
