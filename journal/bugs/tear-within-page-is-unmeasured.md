@@ -1,8 +1,8 @@
 # The `linux` model tears a page in a way that was never measured
 
-- State: open
+- State: limit
 - Found by: [a review of findings](../findings-read-kafka-microraft.md#the-undecided-findings)
-- Test: none, because the correct behaviour is unknown
+- Test: `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites`
 
 ## Symptom
 
@@ -15,5 +15,8 @@ The model lets each sector of 512 bytes persist independently.
 
 ## Fix
 
-None. Only power losses on real drives can decide it, and atomic pages would hide real bugs if drives do tear them. The report of such a
-finding states the assumption.
+Whether a page tears is a property of the user's drive, which the checker cannot measure. It is now the setting `disk.atomic_write_bytes`: 512 or 4,096.
+
+The default stays 512, the logical sector of most drives and all that they promise. A default of 4,096 for `linux` was rejected by argument: it would
+leave out a fault that production can cause, change the meaning of each stored `torn-head` and `torn-tail`, and seldom tear the small writes of a short run.
+A finding that needs part of a page says so.

@@ -1,5 +1,6 @@
 package io.crashpoint.disk;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.device.DiskState;
@@ -29,5 +30,20 @@ class LossClassificationTest {
     DiskState state = TestDisk.createDurable("append f a").runScript(script).disk.captureState();
 
     assertThat(state.classifyLoss(model, Loss.parse(loss))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"512, LINUX, true", "4096, LINUX, false", "4096, PORTABLE, false", "4096, TORN, true"})
+  void tearsPageOnlyWithSmallerAtomicWrites(int byteCount, DiskModel model, boolean expectsTear)
+      throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a");
+    disk.disk.setAtomicWriteBytes(byteCount);
+    DiskState state = disk.runScript("append f b*600; append f c*9000").disk.captureState();
+
+    List<CrashRequirement> requirements =
+        state.listLosses(model).stream().map(loss -> state.classifyLoss(model, loss)).toList();
+
+    assertThat(requirements).contains(CrashRequirement.POWER_LOSS);
+    assertThat(requirements.contains(CrashRequirement.TORN_PAGE)).isEqualTo(expectsTear);
   }
 }

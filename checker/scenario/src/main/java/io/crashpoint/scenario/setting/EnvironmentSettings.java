@@ -1,5 +1,7 @@
 package io.crashpoint.scenario.setting;
 
+import java.util.Map;
+import java.util.List;
 import static io.crashpoint.scenario.setting.ValueType.BOOLEAN;
 import static io.crashpoint.scenario.setting.ValueType.PERCENT;
 import static io.crashpoint.scenario.setting.ValueType.createDuration;
@@ -22,6 +24,13 @@ public final class EnvironmentSettings {
           createEnum(DiskModel.values()),
           "linux",
           "What a power loss may do. Generated scenarios default to the models that the target claims; corrupt is drawn a quarter as often as each other.");
+  public static final Setting<Long> ATOMIC_WRITE_BYTES =
+      GROUP.declareSetting(
+          "disk.atomic_write_bytes",
+          new ValueType.Names<>(
+              List.of("512", "4096"), List.of(512L, 4096L), Map.of("4kib", "4096", "4,096", "4096")),
+          "512",
+          "What the drive stores whole or not at all in a power loss. The model `torn` ignores it.");
   public static final Setting<Duration> DISK_LATENCY =
       GROUP.declareSetting(
           "disk.latency",

@@ -1,7 +1,6 @@
 package io.crashpoint.disk.internal.crash;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.internal.content.Range;
 import io.crashpoint.disk.internal.state.Change;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
@@ -64,6 +63,6 @@ final class PendingWork {
 
   /** Returns the number of bytes that reach the disk atomically. */
   int getAtomicSize() {
-    return model == DiskModel.TORN ? 1 : Range.SECTOR_SIZE;
+    return model == DiskModel.TORN ? 1 : state.getAtomicWriteBytes();
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.disk.internal.state;
 
+import io.crashpoint.disk.internal.content.Range;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.internal.content.Hashes;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ public final class VolumeState {
   private final int nextInodeId;
   private final long lineageHash;
   private final boolean isDamaged;
+  private final int atomicWriteBytes;
   private volatile long fingerprint;
 
   /**
@@ -36,6 +38,17 @@ public final class VolumeState {
       int nextInodeId,
       long lineageHash,
       boolean isDamaged) {
+    this(journal, inodes, nextInodeId, lineageHash, isDamaged, Range.SECTOR_SIZE);
+  }
+
+  private VolumeState(
+      Journal journal,
+      List<InodeState> inodes,
+      int nextInodeId,
+      long lineageHash,
+      boolean isDamaged,
+      int atomicWriteBytes) {
+    this.atomicWriteBytes = atomicWriteBytes;
     this.isDamaged = isDamaged;
     this.journal = journal;
     this.inodes = inodes;
@@ -60,7 +73,18 @@ public final class VolumeState {
   }
 
   public VolumeState markDamaged() {
-    return new VolumeState(journal, inodes, nextInodeId, lineageHash, true);
+    return new VolumeState(journal, inodes, nextInodeId, lineageHash, true, atomicWriteBytes);
+  }
+
+  /** Returns the size of the aligned units that a power loss stores whole or not at all. */
+  public int getAtomicWriteBytes() {
+    return atomicWriteBytes;
+  }
+
+  public VolumeState withAtomicWriteBytes(int byteCount) {
+    return byteCount == atomicWriteBytes
+        ? this
+        : new VolumeState(journal, inodes, nextInodeId, lineageHash, isDamaged, byteCount);
   }
 
   public long getLineageHash() {
