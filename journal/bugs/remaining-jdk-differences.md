@@ -9,7 +9,7 @@
 Each of these can give a correct library a violation. The tests show them, and expect their comparisons to fail.
 
 - An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores in such a
-  class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md).
+  class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md) or the name of one, which is an escape.
 - A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
 - An access to a mapping beyond its truncated file succeeds.
 

@@ -1,10 +1,10 @@
 package io.crashpoint.disk;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.device.DiskState;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -33,7 +33,12 @@ class LossClassificationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"512, LINUX, true", "4096, LINUX, false", "4096, PORTABLE, false", "4096, TORN, true"})
+  @CsvSource({
+    "512, LINUX, true",
+    "4096, LINUX, false",
+    "4096, PORTABLE, false",
+    "4096, TORN, true"
+  })
   void tearsPageOnlyWithSmallerAtomicWrites(int byteCount, DiskModel model, boolean expectsTear)
       throws IOException {
     TestDisk disk = TestDisk.createDurable("append f a");

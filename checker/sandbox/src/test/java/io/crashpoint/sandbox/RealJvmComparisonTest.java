@@ -156,6 +156,16 @@ class RealJvmComparisonTest {
   }
 
   @Test
+  void reportsEscapeIfEnumStoresNameOfConstant(@TempDir Path home) throws Exception {
+    try (LoadedTarget target =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      assertThatThrownBy(
+              () -> new FixtureNode(1).callMethod(target, "NameRegistryLibrary.findName"))
+          .hasMessageContainingAll("NameRegistryLibrary", "sharedClasses");
+    }
+  }
+
+  @Test
   void reportsEscapeIfEnumRegistersConstantOfOtherEnum(@TempDir Path home) throws Exception {
     try (LoadedTarget target =
         LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
@@ -172,7 +182,6 @@ class RealJvmComparisonTest {
   @ValueSource(
       strings = {
         "compareSingletonOfEnum",
-        "findNameThatEnumStored",
         "serializeHashMap",
         "findEqualListOfEnums",
         "copyTruncatedMapping",

@@ -14,10 +14,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reports an escape if the initializer of an enum stores one of its constants in the static fields
- * of an isolated class, or a constant of any enum in a collection or an array there. That
- * initializer runs once for all nodes, so it has only a temporary copy of those fields. Its other
- * writes are not reported, because they usually fill caches.
+ * Reports an escape if the initializer of an enum stores one of its constants, or its name, in the
+ * static fields of an isolated class, or a constant of any enum in a collection or an array there.
+ * That initializer runs once for all nodes, so it has only a temporary copy of those fields. Its
+ * other writes are not reported, because they usually fill caches.
  */
 public final class DiscardedWrites {
   /** Reaches an element of a collection in a singleton in a static field. */
@@ -90,7 +90,7 @@ public final class DiscardedWrites {
   }
 
   private int countConstants(@Nullable Object value, int depth) {
-    if (enumClass.isInstance(value)) {
+    if (enumClass.isInstance(value) || (value instanceof String text && isConstantName(text))) {
       return 1;
     }
     if (value == null || depth == MAX_DEPTH) {
@@ -103,6 +103,14 @@ public final class DiscardedWrites {
             referent ->
                 isContainer && referent instanceof Enum ? 1 : countConstants(referent, depth + 1))
         .sum();
+  }
+
+  private boolean isConstantName(String text) {
+    try {
+      return enumClass.getDeclaredField(text).isEnumConstant();
+    } catch (NoSuchFieldException | NoClassDefFoundError otherText) {
+      return false;
+    }
   }
 
   private static Stream<?> listReferents(Object value) {

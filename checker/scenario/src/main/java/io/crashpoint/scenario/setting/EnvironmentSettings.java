@@ -1,7 +1,5 @@
 package io.crashpoint.scenario.setting;
 
-import java.util.Map;
-import java.util.List;
 import static io.crashpoint.scenario.setting.ValueType.BOOLEAN;
 import static io.crashpoint.scenario.setting.ValueType.PERCENT;
 import static io.crashpoint.scenario.setting.ValueType.createDuration;
@@ -13,6 +11,8 @@ import static io.crashpoint.scenario.setting.ValueType.createSize;
 
 import io.crashpoint.disk.DiskModel;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 
 /** The settings of the simulated disks, network, clocks and threads. */
 public final class EnvironmentSettings {
@@ -28,7 +28,9 @@ public final class EnvironmentSettings {
       GROUP.declareSetting(
           "disk.atomic_write_bytes",
           new ValueType.Names<>(
-              List.of("512", "4096"), List.of(512L, 4096L), Map.of("4kib", "4096", "4,096", "4096")),
+              List.of("512", "4096"),
+              List.of(512L, 4096L),
+              Map.of("4kib", "4096", "4,096", "4096")),
           "512",
           "What the drive stores whole or not at all in a power loss. The model `torn` ignores it.");
   public static final Setting<Duration> DISK_LATENCY =

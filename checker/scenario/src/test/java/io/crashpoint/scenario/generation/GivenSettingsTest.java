@@ -7,6 +7,7 @@ import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.JvmSettings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Scenario;
@@ -55,6 +56,19 @@ class GivenSettingsTest {
             listSteps("library: {depth: " + depth + "}")
                 .anyMatch(Step.SettleUnderLoad.class::isInstance))
         .isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'{}', 1, 60", "'jvm: {salted_recovery: false}', 0, 0"})
+  void fewRunsHaveSaltedRecoveryUnlessItIsOff(String text, long minimum, long maximum) {
+    ScenarioFactory factory =
+        new ScenarioFactory(ConfigReader.parse("test.yaml", text), TARGET, "build");
+    assertThat(
+            LongStream.range(0, 4_000)
+                .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)).settings())
+                .filter(settings -> settings.getValue(JvmSettings.SALTED_RECOVERY))
+                .count())
+        .isBetween(minimum, maximum);
   }
 
   @Test

@@ -1,8 +1,8 @@
 package io.crashpoint.disk.internal.state;
 
-import io.crashpoint.disk.internal.content.Range;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
