@@ -75,6 +75,23 @@ final class TestCluster implements AutoCloseable {
     client = new ApiClient(token);
   }
 
+  private TestCluster(TestCluster original, Path path) throws IOException {
+    directory = new ClusterDirectory(path);
+    Files.copy(original.directory.getTokenFile(), directory.getTokenFile());
+    Files.copy(original.directory.getPeerKeyFile(), directory.getPeerKeyFile());
+    token = original.token;
+    client = original.client;
+    config = original.config;
+    for (int nodeId : original.config.getAddresses().keySet()) {
+      addNode(nodeId);
+    }
+  }
+
+  /** Returns this cluster in the empty directory {@code path}, on other ports and without disks. */
+  TestCluster cloneConfiguration(Path path) throws IOException {
+    return new TestCluster(this, path);
+  }
+
   /** Runs a command in this process, and returns its error message. */
   static String runCommand(int expectedStatus, Object... arguments) {
     StringWriter errors = new StringWriter();
@@ -131,8 +148,12 @@ final class TestCluster implements AutoCloseable {
 
   /** Adds an address to cluster.json, and formats nothing. */
   void addNode(int nodeId) throws IOException {
+    setPort(nodeId, FreePorts.reservePorts(1).get(0));
+  }
+
+  void setPort(int nodeId, int port) throws IOException {
     SortedMap<String, String> nodes = new TreeMap<>(config.nodes());
-    nodes.put(NodeNames.formatName(nodeId), "127.0.0.1:" + FreePorts.reservePorts(1).get(0));
+    nodes.put(NodeNames.formatName(nodeId), "127.0.0.1:" + port);
     config = config.withNodes(nodes);
     directory.writeConfig(config);
   }
@@ -256,6 +277,19 @@ final class TestCluster implements AutoCloseable {
           nodeId,
           "it is confirmed",
           status -> status.get("storage_status").asText().equals("confirmed"));
+    }
+  }
+
+  /** Asserts that none of the running {@code nodeIds} answers a read for six election timeouts. */
+  void assertUnavailable(String target, int... nodeIds) throws Exception {
+    for (int nodeId : nodeIds) {
+      waitForStatus(nodeId, "it runs", status -> true);
+    }
+    for (int count = 0; count < 6; count++) {
+      Thread.sleep(config.settings().electionTimeoutMillis());
+      for (int nodeId : nodeIds) {
+        assertThat(sendRequest(nodeId, "GET", target, "").statusCode()).isEqualTo(503);
+      }
     }
   }
 
