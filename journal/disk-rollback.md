@@ -1,5 +1,7 @@
 # Disk rollback
 
+The trusted start that this entry describes was replaced; see [restore.md](restore.md).
+
 ## Problem
 
 The [storage stamps](lost-disks.md) reveal a rollback only to a peer that heard from the lost part of

@@ -1,5 +1,7 @@
 # One old disk and a voter set of one
 
+Groups of one and two no longer change size; see [restore.md](restore.md#group-sizes).
+
 ## Problem
 
 [Disk rollback](disk-rollback.md) rests on a larger quorum, which shares two voters with every majority. Two sequences on

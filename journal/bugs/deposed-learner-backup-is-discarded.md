@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `RestoredMajorityTest.newestRunningBackupWinsIfItsLearnerIsDeposed`
+- Test: None; the code is [deleted](../restore.md)
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `RestoreIT.ignoresEntriesOfAnotherClusterWithoutClusterId`, `DirectoryQuarantineTest`
+- Test: `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted`
 
 ## Symptom
 

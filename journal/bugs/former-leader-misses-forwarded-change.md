@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: CI, where `ThreadedClusterTest` failed once under load
-- Test: `OnlyVoterTest.laggingFormerLeaderLearnsOfForwardedChange`
+- Test: None; the code is [deleted](../restore.md)
 
 ## Symptom
 

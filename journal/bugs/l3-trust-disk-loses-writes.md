@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest.treatsCopyAsRestoredUntilConfirmed`
+- Test: `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest.marksCopyAsLostOnce`
 
 ## Symptom
 

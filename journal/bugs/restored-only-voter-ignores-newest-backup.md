@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeWasAddedLater`
+- Test: None; the code is [deleted](../restore.md)
 
 ## Symptom
 

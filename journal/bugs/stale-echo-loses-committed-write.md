@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `abstentionOfMinorVersion1IsNotCounted`, `RollbackSearchTest`
+- Test: `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `RollbackSearchTest`
 
 ## Symptom
 

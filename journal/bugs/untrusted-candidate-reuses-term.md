@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm`, `untrustedCandidateWinsNoReusableTermAfterSecondRestore`
+- Test: None; the code is [deleted](../restore.md)
 
 ## Symptom
 

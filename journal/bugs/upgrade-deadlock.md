@@ -2,7 +2,7 @@
 
 - State: fixed for a trusted start; the wait without one is not a bug
 - Found by: a documented limit, which an independent model tester reproduced
-- Test: `ElectionAvailabilityTest.trustedVotersFinishChangeToOneVoterThatLacksIt`
+- Test: None; the code is [deleted](../restore.md)
 
 ## Symptom
 

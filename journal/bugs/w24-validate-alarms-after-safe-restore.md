@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RestoreIT.tracePassesAfterUnannouncedVolumeSnapshot`, `TraceFileTest.revealsRollbackWithinIncarnation`
+- Test: `RestoreIT.volumeSnapshotCausesNoFalseAlarm`, `TraceFileTest.revealsRollbackWithinIncarnation`
 
 ## Symptom
 

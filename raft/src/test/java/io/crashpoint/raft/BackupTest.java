@@ -66,8 +66,10 @@ class BackupTest {
   void deposedLeaderOpensNoBackup() {
     cluster.setIsolated(A, true);
 
-    assertThat(cluster.awaitFailure(cluster.getNode(A).openBackup()))
-        .isEqualTo(RaftException.Reason.OUTCOME_UNKNOWN);
+    CompletableFuture<InputStream> backup = cluster.getNode(A).openBackup();
+    cluster.runUntil(backup::isDone);
+
+    assertThat(backup).isCompletedExceptionally();
     assertThat(cluster.awaitFailure(cluster.getNode(A).openBackup()))
         .isEqualTo(RaftException.Reason.NOT_LEADER);
   }

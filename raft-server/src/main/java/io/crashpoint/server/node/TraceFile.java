@@ -11,18 +11,19 @@ import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /** One node's files in the trace directory. Any call may block for as long as that disk hangs. */
 final class TraceFile {
+  private static final String DEVICE_ATTRIBUTE = "unix:dev";
+
   private final int nodeId;
   private final TraceDirectoryWriter writer;
   private final Path positionFile;
   private final TracePosition initialPosition;
-  private final FileStore fileStore;
+  private final Object deviceId;
   private long remainingBytes;
 
   TraceFile(int nodeId, ClusterConfig config, Path traceDirectory) throws IOException {
@@ -33,13 +34,13 @@ final class TraceFile {
     if (Files.notExists(positionFile)) {
       new TracePosition(writer.findLastIncarnation(nodeId), 0).writeFile(positionFile);
     }
-    fileStore = Files.getFileStore(traceDirectory);
+    deviceId = Files.getAttribute(traceDirectory, DEVICE_ATTRIBUTE);
     initialPosition = TracePosition.readFile(positionFile);
     remainingBytes = config.settings().traceLimitBytes() - measureTraceBytes(traceDirectory, name);
   }
 
-  boolean isOnFileSystem(FileStore otherStore) {
-    return fileStore.equals(otherStore);
+  boolean isOnDeviceOf(Path path) throws IOException {
+    return deviceId.equals(Files.getAttribute(path, DEVICE_ATTRIBUTE));
   }
 
   TracePosition getInitialPosition() {

@@ -4,8 +4,6 @@ import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.trace.Event;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.nio.file.FileStore;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -66,13 +64,12 @@ public final class TraceRecorder {
                 () -> new TraceFile(nodeId, config, traceDirectory),
                 START_TIMEOUT,
                 "running without a trace");
-    // A volume snapshot rolls the storage and such a trace back together, which leaves no evidence.
-    FileStore nodeStore = Files.getFileStore(nodeDirectory);
+    // A volume snapshot rolls back the storage and a trace beside it, which leaves no evidence.
     Incarnation incarnation =
         Incarnation.countStart(
             nodeDirectory,
             file == null ? TracePosition.NONE : file.getInitialPosition(),
-            file != null && file.isOnFileSystem(nodeStore)
+            file != null && file.isOnDeviceOf(nodeDirectory)
                 ? Event.DiskOrigin.UNKNOWN
                 : assumedOrigin,
             Instant.now());
