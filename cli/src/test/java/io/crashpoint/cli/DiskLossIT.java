@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node loses its data directory's name, or returns with an older copy of its disk. */
 class DiskLossIT {
@@ -102,10 +104,11 @@ class DiskLossIT {
     launcher.runCommand("replay", script, "--library", buildSmallGroups()).assertStatus(0);
   }
 
-  @Test
-  void unsupportedVoterCountIsInconclusive() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"change_voters: [A, B]", "settle_under_load: B"})
+  void unsupportedVoterCountIsInconclusive(String step) throws IOException {
     Launcher launcher = new Launcher(directory);
-    Path script = launcher.writeFile("script.yaml", "steps: [{elect: A}, {change_voters: [A, B]}]");
+    Path script = launcher.writeFile("script.yaml", "steps: [{elect: A}, {" + step + "}]");
 
     assertThat(launcher.runCommand("replay", script).assertStatus(3).output())
         .contains("does not declare SMALL_GROUPS");

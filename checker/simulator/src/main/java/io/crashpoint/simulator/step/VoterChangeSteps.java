@@ -9,6 +9,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.liveness.IdleVoterChangeCheck;
+import io.crashpoint.simulator.liveness.LoadCheck;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -126,9 +127,17 @@ final class VoterChangeSteps {
     return context.target().getTarget().getCapabilities().contains(Capability.REJOIN_AFTER_REMOVAL);
   }
 
-  /** Returns the voters that a change to {@code voters} may name; 0 if it names no node. */
-  long selectVoters(Nodes voters) {
-    return voters.isEmpty() ? 0 : excludeRemovedNodes(group.resolveNodes(voters));
+  /**
+   * Checks progress under load, and returns why the voters of {@code step} are refused, or null.
+   */
+  @Nullable String settleUnderLoad(Step.SettleUnderLoad step) {
+    long voters =
+        step.voters().isEmpty() ? 0 : excludeRemovedNodes(group.resolveNodes(step.voters()));
+    if (voters != 0 && !isChangeSupported(voters)) {
+      return UNSUPPORTED_COUNT;
+    }
+    new LoadCheck(context, group, clients, recorder).checkProgress(voters);
+    return null;
   }
 
   private @Nullable String attemptChange(long voters, ChangeStage stage, long previousVoters) {
