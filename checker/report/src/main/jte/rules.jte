@@ -6,6 +6,9 @@
 @param CheckCoverage coverage
 <h2>Rule checks <span class="note">${coverage.listRows(State.COVERED).size()} of ${coverage.rows().size()} covered</span></h2>
 <section class="card" id="rule-checks">
+  @if(!coverage.listDisabledRules().isEmpty())
+    <p><span class="badge incomplete">rules off</span> <code>${String.join(", ", coverage.listDisabledRules())}</code></p>
+  @endif
   @for(State state : List.of(State.UNDECLARED, State.NOT_COVERED, State.COVERED))
     !{List<Row> rows = coverage.listRows(state);}
     !{String name = CheckCoverage.formatState(state);}

@@ -266,11 +266,14 @@ public record CampaignReport(
   /** Returns a phrase for each kind of thing that the campaign did not cover. */
   public List<String> describeUncovered() {
     List<String> phrases = new ArrayList<>();
-    checkCoverage.describeUnchecked().ifPresent(phrases::add);
+    int disabledRuleCount = checkCoverage.listDisabledRules().size();
+    if (disabledRuleCount > 0) {
+      phrases.add(Formats.formatCount(disabledRuleCount, "rule") + " off");
+    }
     phrases.add(
-        "%s of %s rule checks never reached"
+        "%s of %s rule checks off or never reached"
             .formatted(
-                checkCoverage.listRows(CoverageTable.State.NOT_COVERED).size(),
+                checkCoverage.rows().size() - checkCoverage.listRows(CoverageTable.State.COVERED).size(),
                 checkCoverage.rows().size()));
     phrases.add(
         listUnreachedSituations().size()
