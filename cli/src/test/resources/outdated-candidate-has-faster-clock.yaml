@@ -1,5 +1,6 @@
 version: 1
 target: raft
+simulation_version: 5
 scenario_seed: 610027495110197
 cluster: {voters: 1, spares: 2, upgrade_from: 0}
 traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percent: 0, keys: 4, hot_key_percent: 80, value_bytes: 8, boundary_percent: 80, degenerate_percent: 0}

@@ -1,5 +1,6 @@
 version: 1
 target: raft
+simulation_version: 5
 scenario_seed: 724478451597054
 cluster: {voters: 3, spares: 2, upgrade_from: 0}
 traffic: {clients: 3, read_percent: 10, delete_percent: 10, compare_and_set_percent: 20, keys: 4, hot_key_percent: 0, value_bytes: 2500, boundary_percent: 0, degenerate_percent: 0}

@@ -273,7 +273,8 @@ public record CampaignReport(
     phrases.add(
         "%s of %s rule checks off or never reached"
             .formatted(
-                checkCoverage.rows().size() - checkCoverage.listRows(CoverageTable.State.COVERED).size(),
+                checkCoverage.rows().size()
+                    - checkCoverage.listRows(CoverageTable.State.COVERED).size(),
                 checkCoverage.rows().size()));
     phrases.add(
         listUnreachedSituations().size()
