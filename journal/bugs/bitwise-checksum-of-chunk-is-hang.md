@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a campaign on `legal/files-verified-bitwise`
-- Test: `LoopBudgetTest.loopOverBitsOfUnwrittenDataIsNoHang`
+- Test: `LongLoopTest.budgetIsASettingAndGrowsWithTheData`
 
 ## Symptom
 

@@ -1,8 +1,8 @@
 # Some runs on third-party targets have no practical bound
 
-- State: open
+- State: limit
 - Found by: [a benchmark](../second-upstream-score.md)
-- Test: `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`, `failsToChargeCopiesBecauseOfOpenBug`
+- Test: `UncountedWorkTest`
 
 ## Symptom
 
@@ -15,7 +15,10 @@ Most of the six runs were not investigated.
 
 ## Fix
 
-In part. A run that still makes storage calls [is no error](slow-correct-run-outlasts-time-limit.md) at the time limit, and one that does not
+A task that uses 60 CPU seconds without an event, and with few counted iterations, now ends its run with an `error` that has the seed and
+the stack. That took 30 minutes before. It cannot become a verdict, for the reasons below.
+
+A run that still makes storage calls [is no error](slow-correct-run-outlasts-time-limit.md) at the time limit, and one that does not
 end [costs no other run](loop-outside-library-ends-search.md).
 
 An attempt to charge the loop budget for each array that a library allocates, fills, copies or hashes failed, and was deleted. It made an

@@ -1,8 +1,8 @@
 # The promotion of an unreachable node excuses the stall that it causes
 
-- State: open
+- State: fixed
 - Found by: [a blind score](../fifth-blind-score.md)
-- Test: `MissedBugsIT.reportsTriggeredMutant`
+- Test: `VoterChangeProgressIT.reportsPromotionBeforeCatchUp`
 
 ## Symptom
 
@@ -15,10 +15,8 @@ mutant's joint configuration ends that.
 
 ## Fix
 
-None; the test is expected to fail. Judging by the configuration before the change would cause false alarms. Raft permits a
-promotion without a catch-up, and a new voter may also fail just after its catch-up. A rule needs a capability that promises the catch-up.
+A target may declare `CATCH_UP_BEFORE_PROMOTION`. `PromotionCheck` then requires that a new voter has held, on any of its disks, the entries that the
+leader had committed at its first request for that node. `legal/voter-promoted-at-commit-index` does no more than that, and passes.
 
-`PROGRESS_WITH_MAJORITY` cannot serve as that capability. MicroRaft declares it, and the test's script ends on MicroRaft as on the mutant: the
-connected nodes are no quorum. A stricter excuse would therefore blame MicroRaft too.
-
-For the bundled library, the mutant fails `ClusterTest.newVoterIsNotPromotedBeforeItHasCaughtUp`, which `mutants/verify` checks.
+Judging `settle_majority` by the configuration before the change was rejected. Raft permits a promotion without a catch-up, as MicroRaft
+does, and a new voter may also fail just after its catch-up.

@@ -18,3 +18,7 @@ the answer to a heartbeat as an append response. The only test used a library th
 
 A cluster is idle if no client has an operation to send. Counting append responses as idle also found the mutant, but would fail again
 for a library that fetches, syncs periodically, or whose messages are opaque.
+
+That alone caused a false alarm. With values of 1 MB, the good library abandoned each catch-up after its own timeout of three election timeouts,
+as documented. So nothing is required while a new voter that has been contacted still lags
+(`VoterChangeProgressIT.acceptsLibraryThatAbandonsEverySlowCatchUp`).

@@ -1,8 +1,8 @@
 # Some finite loops count as busy waits
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`; for the fixed part, `SchedulingTest.finiteLoopTakesLittleVirtualTime`
+- Test: `LongLoopTest.loopThatEndsPasses`, `scriptedStepOutlastsALoopThatEnds`
 
 ## Symptom
 
@@ -14,8 +14,5 @@ With `threads=simulated`, 5 million iterations of `while (cursor.advance())` too
 
 ## Fix
 
-In part. A wait must poll something: a lock, an atomic or volatile variable, the clock or a yield. `LoopMeter` now treats a slice with calls
-and without a poll as computation. A busy wait [whose poll is not recognized](allocating-busy-wait-does-not-end.md) costs more real time as a result.
-
-A callee that both synchronizes and advances looks exactly like a wait. So does a loop with a counter after half a second of computation.
-Running those at a processor's speed would make each real busy wait cost its whole virtual duration, in each run of the shrinker too.
+A callee that both synchronizes and advances looks exactly like a wait, so no guess can be right. The guess now affects only speed:
+a wait that fails while a loop is slowed down is [repeated at processor speed](../long-loops.md).

@@ -1,8 +1,8 @@
 # A leader that wrongly refuses a size near an undeclared limit passes
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `known-bugs/successor-margin-hides-refused-size/repro`
+- Test: `MissedBugsIT.reportsRefusedSizeBelowAnotherLimit`
 
 ## Symptom
 
@@ -18,9 +18,8 @@ This is a regression from the fix of [a false alarm](only-voter-quota-with-large
 
 ## Fix
 
-None; the test is expected to fail. The margin is kept because without it the shipped legal variant `legal/retained-log-quota`
-gets that false alarm. A margin of one small command was tried there and was not enough.
+The target declares the size that an idle leader always accepts, with `getAcceptedCommandBytes`. A lasting refusal of such a size is a stall.
+The successor, its margin and the compaction before it are deleted. They inferred a promise from a comparison, and needed four fixes.
 
-The offered size is capped at the declared `maxCommandBytes`, so the bug needs a limit that the adapter does not declare.
-
-Not tried: offering the successor the original size as well, and making the run inconclusive if it accepts only that size.
+The bundled adapter declares the limit of the build under test. So the two legal variants that refuse large commands now state their limit in the
+library's constant. A target that declares nothing is not checked, and the report says so.

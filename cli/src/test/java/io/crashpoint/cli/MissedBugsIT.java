@@ -16,46 +16,19 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Library bugs for which the checker needs a rule, or the default campaign a fault. */
 class MissedBugsIT {
-  /**
-   * {@code script} is the content of a YAML flow mapping, and triggers the bug of {@code patch}.
-   */
-  record Case(String bugName, String patch, String script) {}
-
-  static Stream<Case> listCases() {
-    return Stream.of(
-        new Case(
-            "early-promotion-excuses-stall",
-            "reported-5/voter-promoted-before-catch-up",
-            """
-            steps: [{elect: A}, {write: 3}, {isolate: C}, {isolate: D},
-              {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}, {settle_majority: [C, D]}]
-            """));
-  }
-
-  @ParameterizedTest
-  @MethodSource("listCases")
-  void reportsTriggeredMutant(Case testCase) {
-    assertThat(runScript(testCase.script()).verdict()).isEqualTo(Verdict.PASS);
-    Path mutant = Launcher.buildMutant(listCases().map(Case::patch).toArray(String[]::new));
-
-    Verdict verdict = runScript(testCase.script(), mutant).verdict();
-
-    expectFailure(
-        testCase.bugName(), "VIOLATION", () -> assertThat(verdict).isEqualTo(Verdict.VIOLATION));
-  }
-
   @Test
   void reportsSnapshotRequestThatSucceedsBeforeItsEntriesAreDurable() {
     String script =
@@ -82,7 +55,7 @@ class MissedBugsIT {
         runScript(script, Launcher.buildMutant("reported-5/pending-byte-count-leaks"));
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
-    assertThat(outcome.violation().message()).contains("that its successor accepted");
+    assertThat(outcome.violation().message()).contains("of a size that the target declares");
   }
 
   @ParameterizedTest
@@ -151,6 +124,25 @@ class MissedBugsIT {
     Path library = Launcher.buildMutant("legal/retained-log-quota");
 
     assertThat(runScript(settings + script, library).verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void reportsRefusedSizeBelowAnotherLimit(@TempDir Path directory) throws IOException {
+    String script =
+        """
+        scenario_seed: 1, library: {retained_entries: 10000},
+        steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]
+        """;
+    Path leak = Launcher.ROOT.resolve("mutants/reported-5/pending-byte-count-leaks.patch");
+    Files.writeString(
+        directory.resolve("limited-leak.patch"),
+        Files.readString(leak)
+            .replace("(pendingBytes > 0", "(command.length > 4 << 20 || pendingBytes > 0"));
+    Path mutant =
+        Launcher.buildMutant(
+            Launcher.ROOT.resolve("mutants").relativize(directory) + "/limited-leak");
+
+    assertThat(runScript(script, mutant).verdict()).isEqualTo(Verdict.VIOLATION);
   }
 
   @Test

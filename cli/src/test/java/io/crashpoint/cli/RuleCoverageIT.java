@@ -48,6 +48,13 @@ class RuleCoverageIT {
           steps: [{elect: A}, {write: 5}, {isolate: A}, {elect: B}, {write: 5}, {crash: {nodes: B, downtime: 10s}},
             {heal: A}, {wait: 10s}]
           """,
+          "snapshot: {interval: 10}, steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 10KB}}, check_steady_state]",
+          "cluster: {voters: 4}, steps: [{elect: A}, {write: 5}, check_steady_state]",
+          "steps: [{elect: A}, {write: 5}, {snapshot: A}, {isolate: C}, {settle_majority: C}, {settle_successor: B}]",
+          "steps: [{elect: A}, {write: 5}, {isolate: C}, {write: 5}, {settle_under_load: [A, B, C, D]}]",
+          """
+          steps: [{elect: A}, {write: 5}, {catch_up: all}, {limit_disk: {nodes: B, duration: 1s}}, {crash: B}, {wait: 5s}]
+          """,
           "steps: [{elect: A}, start_cycle, {write: 5}, repeat_cycle]",
           "snapshot: {interval: 10}, steps: [{elect: A}, start_cycle, {write: 5}, {repeat_cycle: {compact: false}}]");
 

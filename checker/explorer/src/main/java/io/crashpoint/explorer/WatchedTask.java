@@ -2,6 +2,7 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.SimulationThreads;
+import io.crashpoint.sandbox.threads.UncountedWorkWatch;
 import io.crashpoint.simulator.RunStarts;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -34,7 +35,9 @@ public final class WatchedTask<T> extends FutureTask<T> {
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(100);
   private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Bounds a loop that no budget counts, and a wait in native code. */
+  private static final Duration UNCOUNTED_CPU_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Bounds a wait in native code, and a loop in a static initializer. */
   private static final Duration RUN_TIMEOUT = Duration.ofMinutes(30);
 
   /** At most this much of the time at a breakpoint counts towards {@link #RUN_TIMEOUT}. */
@@ -46,6 +49,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
   private static final int MAX_FAILED_SAMPLE_COUNT = 20;
 
   private final Supplier<String> description;
+  private final UncountedWorkWatch uncountedWork = new UncountedWorkWatch(UNCOUNTED_CPU_TIMEOUT);
   private volatile @Nullable Thread thread;
 
   private long sampleCount;
@@ -143,6 +147,12 @@ public final class WatchedTask<T> extends FutureTask<T> {
   }
 
   private void sampleThread() {
+    Thread own = thread;
+    if (own != null && uncountedWork.isOverdue(own) && !isDone()) {
+      throw createException(
+          "has computed for %s CPU seconds without an event, in the JDK or a dependency"
+              .formatted(UNCOUNTED_CPU_TIMEOUT.toSeconds()));
+    }
     // A ThreadInfo stops every thread of the JVM, so a short run that is not waiting needs none.
     Thread current = findExecutingThread();
     if (current != null

@@ -211,15 +211,6 @@ class InterceptionTest {
     assertThat(sandbox.isBudgetExceeded()).isFalse();
   }
 
-  /** Expects the failure of the assertion; see journal/bugs/computation-escapes-work-budget.md. */
-  @ParameterizedTest
-  @ValueSource(strings = {"fill", "fillRange", "arraycopy", "clone", "allocate", "checksum"})
-  void failsToChargeCopiesBecauseOfOpenBug(String operation) throws Throwable {
-    callMethod("LoopLibrary.repeatCopy", operation);
-    assertThatThrownBy(() -> assertThat(sandbox.isBudgetExceeded()).isTrue())
-        .isInstanceOf(AssertionError.class);
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"partialCopy", "cachedCopies"})
   void chargesLittleForSmallCopies(String operation) throws Throwable {
@@ -229,14 +220,6 @@ class InterceptionTest {
     assertThat(sandbox.isBudgetExceeded()).isFalse();
     assertThatThrownBy(() -> sandbox.chargeIterations(1, 1, false))
         .isInstanceOf(LoopBudgetError.class);
-  }
-
-  /** Expects the failure of the assertion; see journal/bugs/computation-escapes-work-budget.md. */
-  @Test
-  void failsToChargeLoopInJdkBecauseOfOpenBug() throws Throwable {
-    callMethod("LoopLibrary.sumNumbersInJdk");
-    assertThatThrownBy(() -> assertThat(sandbox.isBudgetExceeded()).isTrue())
-        .isInstanceOf(AssertionError.class);
   }
 
   @Test

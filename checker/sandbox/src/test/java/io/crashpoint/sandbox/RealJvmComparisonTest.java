@@ -185,7 +185,6 @@ class RealJvmComparisonTest {
         "serializeHashMap",
         "findEqualListOfEnums",
         "copyTruncatedMapping",
-        "advanceLoopInSynchronizingCallee"
       })
   void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
       throws Exception {

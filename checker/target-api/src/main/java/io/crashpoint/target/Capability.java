@@ -97,6 +97,11 @@ public enum Capability {
   /** A leader leaves a committed joint configuration without a further request to do so. */
   AUTOMATIC_JOINT_EXIT,
 
+  /**
+   * A leader makes a node a voter only after that node has received the entries which were
+   * committed when the change was requested.
+   */
+  CATCH_UP_BEFORE_PROMOTION,
   /** Once faults have ended, a member closes every descriptor of a file that it has deleted. */
   CLOSES_DELETED_FILES,
 

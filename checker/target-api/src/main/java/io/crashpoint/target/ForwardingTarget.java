@@ -69,6 +69,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public int getAcceptedCommandBytes() {
+    return delegate.getAcceptedCommandBytes();
+  }
+
+  @Override
   public List<Long> listSizeBoundaries() {
     return delegate.listSizeBoundaries();
   }

@@ -34,6 +34,14 @@ public interface TargetDeclarations {
     return SizeLimits.UNDECLARED;
   }
 
+  /**
+   * Returns the size up to which an idle leader without faults accepts every command, whatever it
+   * has accepted before; 0 promises nothing.
+   */
+  default int getAcceptedCommandBytes() {
+    return 0;
+  }
+
   // Library settings
 
   /**

@@ -207,6 +207,10 @@ public final class TraceValidator implements EventSink {
     model.recordPrecondition(precondition);
   }
 
+  public void recordPrecondition(Precondition precondition, boolean reached) {
+    model.recordPrecondition(precondition, reached);
+  }
+
   /** Returns the preconditions that the trace has reached. */
   public Set<Precondition> getPreconditions() {
     return model.getPreconditions();

@@ -1,8 +1,21 @@
 package io.crashpoint.sandbox.runtime;
 
-/** Counts loop iterations in a local variable, and charges them to the task in batches. */
+import io.crashpoint.sandbox.loops.LoopSampler;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts loop iterations in a local variable, and charges them to the task in batches. The
+ * counter's low byte counts the batch. It is negative while the method's invocation reports its
+ * states to a {@link LoopSampler}; its other bits are then the number of that invocation.
+ */
 public final class Loops {
   private static final int BATCH_ITERATIONS = 256;
+  private static final int BATCH_MASK = BATCH_ITERATIONS - 1;
+
+  private record Sample(
+      LoopSampler sampler, String loop, int count, List<@Nullable Object> locals) {}
 
   private Loops() {}
 
@@ -15,12 +28,60 @@ public final class Loops {
    *     probably computes instead of waiting for another thread
    */
   public static int countIteration(int count, int iterationCost, boolean isAdvancing) {
-    if (count < BATCH_ITERATIONS - 1) {
-      return count + 1;
-    }
+    return (count & BATCH_MASK) == BATCH_MASK
+        ? finishBatch(count, iterationCost, isAdvancing)
+        : count + 1;
+  }
+
+  private static int finishBatch(int count, int iterationCost, boolean isAdvancing) {
     // If this throws, the counter keeps its value and the method's next back edge throws again.
-    Sandbox.getCurrent().chargeIterations(BATCH_ITERATIONS, iterationCost, isAdvancing);
-    return 0;
+    Sandbox sandbox = Sandbox.getCurrent();
+    sandbox.chargeIterations(BATCH_ITERATIONS, iterationCost, isAdvancing);
+    LoopSampler sampler = sandbox.findLoopSampler();
+    if (sampler == null) {
+      return 0;
+    }
+    return count < 0
+        ? count & ~BATCH_MASK
+        : Integer.MIN_VALUE | sampler.startInvocation() * BATCH_ITERATIONS;
+  }
+
+  /**
+   * Begins an iteration of {@code loop} whose {@code count} is negative. Returns a handle for
+   * {@link #addLocal} and {@link #finishSample}: a sample, or only the counter's next value.
+   */
+  public static Object startSample(int count, String loop) {
+    LoopSampler sampler = Sandbox.getCurrent().findLoopSampler();
+    if (sampler == null || !sampler.admitInvocation(loop, count & ~BATCH_MASK)) {
+      return count & BATCH_MASK;
+    }
+    return sampler.startSample(loop, count & ~BATCH_MASK)
+        ? new Sample(sampler, loop, count, new ArrayList<>())
+        : count;
+  }
+
+  public static Object addLocal(Object handle, @Nullable Object value) {
+    if (handle instanceof Sample sample) {
+      sample.locals().add(value);
+    }
+    return handle;
+  }
+
+  public static Object addLocal(Object handle, long value) {
+    return handle instanceof Sample ? addLocal(handle, Long.valueOf(value)) : handle;
+  }
+
+  public static Object addLocal(Object handle, double value) {
+    return addLocal(handle, Double.doubleToLongBits(value));
+  }
+
+  /** Returns the counter's next value. */
+  public static int finishSample(Object handle) {
+    if (handle instanceof Sample sample) {
+      sample.sampler().addSample(sample.loop(), sample.count() & ~BATCH_MASK, sample.locals());
+      return sample.count();
+    }
+    return (Integer) handle;
   }
 
   /** Precedes a {@code Thread.yield} in an advancing loop, which cannot wait for a full batch. */

@@ -1,5 +1,9 @@
 package io.crashpoint.sandbox.runtime;
 
+import io.crashpoint.sandbox.loops.LoopTrial;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The threads of the running node. */
 public interface NodeProcess {
   /**
@@ -10,6 +14,12 @@ public interface NodeProcess {
    * @param isAdvancing see {@link Loops#countIteration}
    */
   boolean chargeLoop(int iterations, int iterationCost, boolean isAdvancing);
+
+  /** Returns the trial of the running thread's loop, or null. */
+  @Nullable LoopTrial findLoopTrial();
+
+  /** Returns the node's static fields and the running thread, with its thread-local values. */
+  List<?> listStaticRoots();
 
   /** Notes that the running thread records an event, and so is not in a busy loop. */
   void noteProgress();

@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
+import io.crashpoint.sandbox.loops.SlowLoops;
 import io.crashpoint.trace.Digests;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,6 +24,7 @@ public final class RunState {
   private final Map<String, Integer> hashedObjectCounts = new HashMap<>();
 
   private final Map<Class<?>, Object> singletons = new HashMap<>();
+  private final SlowLoops slowLoops = new SlowLoops();
   private long temporaryNameCount;
   private long offeredHashSeed;
   private @Nullable String deniedAccess;
@@ -46,6 +48,10 @@ public final class RunState {
 
   public Random getRandom() {
     return random;
+  }
+
+  public SlowLoops getSlowLoops() {
+    return slowLoops;
   }
 
   /** Returns, by class, the thread and the static fields of code that runs outside a node. */

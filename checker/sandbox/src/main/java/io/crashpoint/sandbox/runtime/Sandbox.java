@@ -1,6 +1,8 @@
 package io.crashpoint.sandbox.runtime;
 
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.sandbox.loops.LoopSampler;
+import io.crashpoint.sandbox.loops.LoopTrial;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,9 @@ public final class Sandbox {
   private @Nullable SandboxedProcess environment;
   private @Nullable NodeProcess process;
   private RunState runState = new RunState(0);
+  private @Nullable LoopTrial taskTrial;
   private long delegatedCpuNanos;
+  private long countedCost;
   private long remainingBudget;
   private long extraIterations;
   private int eventCount;
@@ -101,6 +105,8 @@ public final class Sandbox {
     this.process = process;
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
+    taskTrial = null;
+    countedCost += BASE_BUDGET;
     extraIterations = 0;
     eventCount = 0;
     budgetExceeded = false;
@@ -156,6 +162,30 @@ public final class Sandbox {
     extraIterations += iterations;
   }
 
+  /** Starts the trial of the running task's loop, which lasts until the next task or slice. */
+  public LoopTrial startLoopTrial(long budget) {
+    taskTrial = createLoopTrial(budget);
+    return taskTrial;
+  }
+
+  /** Returns a trial of the loop that is running. */
+  public LoopTrial createLoopTrial(long budget) {
+    String runningMethod =
+        STACK_WALKER
+            .walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst())
+            .map(
+                frame -> frame.getClassName().replaceAll(".*\\.", "") + "." + frame.getMethodName())
+            .orElse("the JDK");
+    return new LoopTrial(
+        budget, process == null ? List::of : process::listStaticRoots, runningMethod);
+  }
+
+  /** Returns null unless the states of the running code's loops are being compared. */
+  @Nullable LoopSampler findLoopSampler() {
+    LoopTrial trial = taskTrial == null && process != null ? process.findLoopTrial() : taskTrial;
+    return trial == null || environment == null ? null : trial.getSampler();
+  }
+
   /** Returns whether the last task got a {@link LoopBudgetError}, even one that it caught. */
   public boolean isBudgetExceeded() {
     return budgetExceeded;
@@ -177,6 +207,7 @@ public final class Sandbox {
 
   /** Charges an open, a listing or a stat. A thread that only repeats these is in a busy loop. */
   public void chargeLookup() {
+    countedCost += BASE_BUDGET;
     chargeBudget(EVENT_COST, 1);
     if (environment != null
         && ++eventCount % EVENTS_PER_DEPTH_CHECK == 0
@@ -193,6 +224,7 @@ public final class Sandbox {
 
   /** Charges the running task for {@code iterations}; called by {@link Loops}. */
   public void chargeIterations(int iterations, int iterationCost, boolean isAdvancing) {
+    countedCost += (long) iterations * Math.abs(iterationCost);
     if (process == null || !process.chargeLoop(iterations, iterationCost, isAdvancing)) {
       chargeBudget(iterations, Math.abs(iterationCost));
     }
@@ -224,6 +256,14 @@ public final class Sandbox {
   /** Returns the running node's threads; null where {@link #getEnvironment} is, or without any. */
   public @Nullable NodeProcess getProcess() {
     return process;
+  }
+
+  /**
+   * Returns a number that changes with each task, event and {@link #BASE_BUDGET} of iterations; -1
+   * between tasks. Another thread may read it, and then gets a recent value.
+   */
+  long getActivityMark() {
+    return environment == null ? -1 : countedCost / BASE_BUDGET;
   }
 
   /** Returns the locks on shared objects that this simulation holds. */

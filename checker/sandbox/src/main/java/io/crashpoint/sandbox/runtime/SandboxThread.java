@@ -26,4 +26,10 @@ public final class SandboxThread extends Thread {
     super(null, task, name, STACK_FACTOR * stackBytes, false);
     setDaemon(true);
   }
+
+  /** Returns the {@link Sandbox#getActivityMark} of this thread, or -1 if it runs no task. */
+  public long getActivityMark() {
+    Sandbox current = sandbox;
+    return current == null ? -1 : current.getActivityMark();
+  }
 }

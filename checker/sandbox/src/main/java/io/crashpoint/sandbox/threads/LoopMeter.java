@@ -1,14 +1,24 @@
 package io.crashpoint.sandbox.threads;
 
+import io.crashpoint.sandbox.loops.LoopTrial;
+import io.crashpoint.sandbox.loops.SlowLoops;
 import io.crashpoint.sandbox.runtime.NodeProcess;
+import io.crashpoint.sandbox.runtime.Sandbox;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures what one thread has spent in loops since it last blocked or recorded an event, and
  * decides when and for how long it is suspended. A unit is an iteration that makes no call.
+ *
+ * <p>It guesses whether a loop computes or waits. A wrong guess costs time, and never decides a
+ * verdict: see {@link SlowLoops}.
  */
 final class LoopMeter {
   private static final int COST_PER_SLICE = 20_000;
   private static final long MAX_DELAY_MICROS = 200_000;
+
+  /** A task that spins is suspended well before its loop budget ends. */
+  private static final long TASK_COST_PER_SLICE = Sandbox.BASE_BUDGET / 10;
 
   /** A loop with an {@code int} counter gets longer slices. */
   private static final int COUNTED_ITERATIONS_PER_UNIT = 16;
@@ -19,9 +29,17 @@ final class LoopMeter {
   /** A computation has ended if this much is spent without a batch of an advancing loop. */
   private static final long MAX_COST_BETWEEN_BATCHES = 512_000;
 
-  /** Beyond this cost, even an advancing loop counts as a busy wait. */
+  /** Beyond this cost, even a loop that clearly advances counts as a busy wait. */
   private static final long MAX_COMPUTATION_COST = 2_000_000_000;
 
+  /** The same for one that may wait. Each of its calls can take far more than its two units. */
+  private static final long MAX_DOUBTFUL_COST = 40_000_000;
+
+  /** A loop that was suspended for less cannot explain a stall. */
+  private static final long SLOW_LOOP_MICROS = 100_000;
+
+  private final boolean isThread;
+  private @Nullable LoopTrial trial;
   private long sliceCost;
   private long totalCost;
   private long sliceStartCost;
@@ -33,47 +51,72 @@ final class LoopMeter {
    */
   private boolean hasPolled;
 
-  /** The parameters are those of {@link NodeProcess#chargeLoop}. */
-  void addIterations(int iterations, int iterationCost, boolean isAdvancing) {
+  /** {@code isThread} is false for tasks, which are suspended only to wait for a preempted one. */
+  LoopMeter(boolean isThread) {
+    this.isThread = isThread;
+  }
+
+  /**
+   * Returns whether the thread's slice ends. The parameters are those of {@link
+   * NodeProcess#chargeLoop}.
+   */
+  boolean chargeLoop(int iterations, int iterationCost, boolean isAdvancing) {
     long cost = (long) iterations * Math.abs(iterationCost);
     sliceCost += iterationCost < 0 ? iterations / COUNTED_ITERATIONS_PER_UNIT : cost;
-    totalCost += cost;
-    // A loop that makes calls and polls nothing probably advances in one of them.
-    if (isAdvancing || (iterationCost > 1 && sliceCost > COST_PER_SLICE && !hasPolled)) {
-      computationEndCost = Math.min(MAX_COMPUTATION_COST, totalCost + MAX_COST_BETWEEN_BATCHES);
+    addCost(cost);
+    if (!isThread) {
+      return totalCost - sliceStartCost > TASK_COST_PER_SLICE;
     }
+    if (isAdvancing) {
+      extendComputation(iterationCost < 0 || !hasPolled ? MAX_COMPUTATION_COST : MAX_DOUBTFUL_COST);
+    } else if (iterationCost > 1 && sliceCost > COST_PER_SLICE && !hasPolled) {
+      extendComputation(MAX_DOUBTFUL_COST); // It probably advances in one of its calls.
+    } else if (isSliceExhausted() && BulkOperations.isInCallback()) {
+      extendComputation(MAX_COMPUTATION_COST);
+    }
+    return isSliceExhausted();
+  }
+
+  private void addCost(long cost) {
+    totalCost += cost;
+    if (trial != null && trial.getStatus() == LoopTrial.Status.RUNNING) {
+      getSlowLoops().chargeTrial(trial, cost);
+    }
+  }
+
+  private void extendComputation(long maxCost) {
+    computationEndCost =
+        Math.max(computationEndCost, Math.min(maxCost, totalCost + MAX_COST_BETWEEN_BATCHES));
   }
 
   void notePoll() {
     hasPolled = true;
   }
 
-  /** A callback of a bulk operation advances, although its own code does not show that. */
-  boolean shouldSuspend(boolean isAdvancing) {
-    if (!isAdvancing && isSliceExhausted() && BulkOperations.isInCallback()) {
-      addIterations(0, 0, true);
-    }
-    return isSliceExhausted();
-  }
-
   private boolean isSliceExhausted() {
-    return sliceCost > COST_PER_SLICE && !isSlowerThanProcessor();
+    return sliceCost > COST_PER_SLICE && !mayContinue();
   }
 
-  /** A computation goes on while it has taken more virtual time than a real processor needs. */
-  private boolean isSlowerThanProcessor() {
-    return totalCost < computationEndCost && suspendedMicros > totalCost / COST_PER_MICRO;
+  /**
+   * A computation goes on while it has taken more virtual time than a real processor needs. No
+   * other thread runs while a trial compares states.
+   */
+  private boolean mayContinue() {
+    if (trial != null && trial.getStatus() == LoopTrial.Status.RUNNING) {
+      return trial.getSampler() != null || isSlowerThanProcessor(1);
+    }
+    return totalCost < computationEndCost && isSlowerThanProcessor(1);
+  }
+
+  private boolean isSlowerThanProcessor(int factor) {
+    return suspendedMicros > factor * totalCost / COST_PER_MICRO;
   }
 
   /** Charges the microsecond that a real yield takes. Returns whether it suspends the thread. */
   boolean chargeYield() {
-    totalCost += COST_PER_MICRO;
+    addCost(COST_PER_MICRO);
     notePoll();
-    return !isSlowerThanProcessor();
-  }
-
-  long getCostSinceSuspension() {
-    return totalCost - sliceStartCost;
+    return !mayContinue();
   }
 
   /** Returns the microseconds for which the thread is suspended before its next slice. */
@@ -83,10 +126,26 @@ final class LoopMeter {
     sliceCost = 0;
     sliceStartCost = totalCost;
     hasPolled = false;
+    if (isThread
+        && trial == null
+        && suspendedMicros > SLOW_LOOP_MICROS
+        && isSlowerThanProcessor(2)) {
+      getSlowLoops().countSlowSlice();
+      trial = getSlowLoops().startTrial(Sandbox.getCurrent()::createLoopTrial);
+    }
     return delayMicros;
   }
 
+  private static SlowLoops getSlowLoops() {
+    return Sandbox.getCurrent().getRunState().getSlowLoops();
+  }
+
+  @Nullable LoopTrial getTrial() {
+    return trial;
+  }
+
   void resetCosts() {
+    trial = null;
     sliceCost = 0;
     totalCost = 0;
     sliceStartCost = 0;

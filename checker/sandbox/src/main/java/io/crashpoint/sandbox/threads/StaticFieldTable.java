@@ -35,6 +35,10 @@ final class StaticFieldTable {
     return fields == null ? initializeFields(index, type) : fields;
   }
 
+  @Nullable StaticFields[] getAllFields() {
+    return initializedFields;
+  }
+
   boolean isInitializing(@Nullable ScheduledThread thread) {
     return initializations.values().stream().anyMatch(running -> running.thread.equals(thread));
   }

@@ -1,11 +1,13 @@
 package io.crashpoint.sandbox.threads;
 
+import io.crashpoint.sandbox.loops.LoopTrial;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.JdkGlobals;
 import io.crashpoint.sandbox.runtime.NodeProcess;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,11 +35,8 @@ public final class ThreadScheduler implements NodeProcess {
    */
   private static final long SPIN_TIMEOUT_MICROS = 2_000_000;
 
-  /** A task that spins is suspended well before its loop budget ends. */
-  private static final long TASK_COST_PER_SLICE = Sandbox.BASE_BUDGET / 10;
-
   private final ThreadHost host;
-  private final ThreadMode mode;
+  final ThreadMode mode;
   private final Sandbox sandbox = Sandbox.getCurrent();
   private final Engine engine;
   private final ArrayDeque<ScheduledThread> runnableThreads = new ArrayDeque<>();
@@ -427,15 +426,20 @@ public final class ThreadScheduler implements NodeProcess {
     if (current == null || current.stack == null) {
       return false;
     }
-    LoopMeter meter = current.loopMeter;
-    meter.addIterations(iterations, iterationCost, isAdvancing);
-    boolean isSimulated = mode == ThreadMode.SIMULATED;
-    if (isSimulated
-        ? meter.shouldSuspend(isAdvancing)
-        : meter.getCostSinceSuspension() > TASK_COST_PER_SLICE) {
+    if (current.loopMeter.chargeLoop(iterations, iterationCost, isAdvancing)) {
       yieldProcessor();
     }
-    return isSimulated;
+    return mode == ThreadMode.SIMULATED;
+  }
+
+  @Override
+  public @Nullable LoopTrial findLoopTrial() {
+    return current == null ? null : current.loopMeter.getTrial();
+  }
+
+  @Override
+  public List<?> listStaticRoots() {
+    return Arrays.asList(staticFields.getAllFields(), getCurrentThread().getLibraryThread());
   }
 
   /** Charges a call that a busy loop repeats, such as a read of the clock. */

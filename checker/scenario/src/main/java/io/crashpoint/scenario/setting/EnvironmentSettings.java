@@ -117,6 +117,12 @@ public final class EnvironmentSettings {
           SwitchFilter.TYPE,
           "all",
           "The preemptions that take place. The shrinker writes it into a finding file.");
+  public static final Setting<Long> LOOP_BUDGET =
+      GROUP.declareSetting(
+          "threads.loop_budget",
+          createInteger(100_000_000, 1_000_000_000_000L),
+          "2000000000",
+          "Simple iterations within which a suspicious loop must end or repeat its state. Otherwise the run is inconclusive.");
   public static final Setting<Boolean> ENCODED_MESSAGES =
       GROUP.declareSetting(
           "network.encoded",

@@ -7,6 +7,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import java.util.function.ObjLongConsumer;
 
 /**
  * Makes every membership request of a group, and enforces {@link Capability#KEEPS_MEMBERS}.
@@ -29,6 +30,7 @@ public final class MembershipRequests {
   private long requiredLearners;
 
   private long savedVoters;
+  private ObjLongConsumer<ClusterNode> voterRequestListener = (leader, voters) -> {};
 
   MembershipRequests(RunContext context, ConsensusGroup group) {
     this.context = context;
@@ -42,7 +44,17 @@ public final class MembershipRequests {
     }
   }
 
-  public void changeVoters(ClusterNode leader, long voters) {
+  public void setVoterRequestListener(ObjLongConsumer<ClusterNode> listener) {
+    voterRequestListener = listener;
+  }
+
+  /** Does nothing without a leader. */
+  public void changeVoters(long voters) {
+    ClusterNode leader = group.getLeader();
+    if (leader == null) {
+      return;
+    }
+    voterRequestListener.accept(leader, voters);
     requiredVoters &= voters;
     unaffectedSpares &= ~voters;
     group.submitCall(leader, library -> library.changeVoters(voters));

@@ -45,8 +45,7 @@ final class NodeTransport {
             receiver,
             sent,
             message),
-        departureMicros,
-        recorder.getStatistics().getQuietMessageCount());
+        departureMicros);
   }
 
   /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */

@@ -51,6 +51,36 @@ final class RequiredDeclarations {
         switch (precondition) {
           case READ_AFTER_REPLY -> listMissing(Capability.LINEARIZABLE_READS);
           case VOTE_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
+          case FINAL_READ -> listMissing(Capability.LINEARIZABLE_READS);
+          case QUORUM_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
+          case ACCEPTED_SIZE ->
+              listUnless(target.getAcceptedCommandBytes() > 0, "getAcceptedCommandBytes");
+          case LOAD_CATCH_UP -> listMissing(Capability.PROGRESS_UNDER_LOAD);
+          case LOAD_VOTER_CHANGE -> listMissing(ClaimLevel.VOTERS, Capability.PROGRESS_UNDER_LOAD);
+          case MAJORITY_PROGRESS, SUCCESSOR_PROGRESS ->
+              listMissing(Capability.PROGRESS_WITH_MAJORITY);
+          case MAJORITY_REQUESTS ->
+              concatenate(
+                  listMissing(Capability.PROGRESS_WITH_MAJORITY),
+                  listUnless(target.hasRequestTimeouts(defaultSettings), "hasRequestTimeouts"));
+          case QUIET_PERIOD, AUTOMATIC_SNAPSHOT, REQUESTED_SNAPSHOT ->
+              listMissing(ClaimLevel.LEADERS, Capability.STEADY_STATE);
+          case UNDISTURBED_LEADER ->
+              concatenate(
+                  listMissing(ClaimLevel.LEADERS, Capability.STEADY_STATE),
+                  listUnless(
+                      target.toleratesPartialPartitions(defaultSettings),
+                      "toleratesPartialPartitions"));
+          case REQUESTED_REMOVAL ->
+              listMissing(
+                  ClaimLevel.VOTERS, Capability.STEADY_STATE, Capability.REJOIN_AFTER_REMOVAL);
+          case REQUESTED_TRANSFER ->
+              listMissing(
+                  ClaimLevel.LEADERS, Capability.STEADY_STATE, Capability.LEADERSHIP_TRANSFER);
+          case IDLE_VOTER_CHANGE -> listMissing(ClaimLevel.VOTERS, Capability.STEADY_STATE);
+          case PROMOTION -> listMissing(ClaimLevel.LOG, Capability.CATCH_UP_BEFORE_PROMOTION);
+          case RECOVERY_AFTER_FULL_DISK ->
+              listUnless(declaresFreedSpace(), "freesSpaceBeforeWriting");
           case JOINT_EXIT -> listMissing(Capability.AUTOMATIC_JOINT_EXIT);
           case CLOSED_DELETED_FILES -> listMissing(Capability.CLOSES_DELETED_FILES);
           case RECOVERY_AFTER_SNAPSHOT_REQUEST -> listMissing(Capability.DURABLE_SNAPSHOT_REQUESTS);
@@ -81,8 +111,17 @@ final class RequiredDeclarations {
         .map(Capability::name);
   }
 
-  private Stream<String> listMissing(ClaimLevel level) {
-    return listUnless(profile.claimLevel().includes(level), "claim level " + level);
+  private Stream<String> listMissing(ClaimLevel level, Capability... capabilities) {
+    return concatenate(
+        listUnless(profile.claimLevel().includes(level), "claim level " + level),
+        listMissing(capabilities));
+  }
+
+  /** That declaration is made for each path, and the paths are unknown before a run. */
+  private boolean declaresFreedSpace() {
+    return Arrays.stream(target.getClass().getMethods())
+        .anyMatch(
+            method -> method.getName().equals("freesSpaceBeforeWriting") && !method.isDefault());
   }
 
   private Stream<String> listMissingRetention() {

@@ -87,9 +87,9 @@ final class CleanupCheck {
     // The wait evaluates its condition after each task, and a measurement visits every file.
     AtomicBoolean ended = new AtomicBoolean();
     Runnable poll = () -> ended.set(!faults.isFaultFree(0) || isWithinLimit(usage.get(), limit));
-    liveness.waitUntil(ended::get, poll, liveness.bounds.getBoundMicros());
+    WaitResult result = liveness.progress.waitUntil(ended::get, poll);
     poll.run();
-    if (!ended.get()) {
+    if (!ended.get() && liveness.stalls.requireVerdict(result, "the node exceeded a file limit")) {
       ResourceUsage kept = usage.get();
       String problem =
           kept.fileCount() > limit.maxCount()
@@ -117,9 +117,9 @@ final class CleanupCheck {
     if (paths.isEmpty()) {
       return;
     }
-    long timeoutMicros = liveness.bounds.getBoundMicros();
     Runnable poll = () -> paths.retainAll(disk.listUnlinkedOpenPaths());
-    if (isOverdue(node, paths::isEmpty, poll, timeoutMicros)) {
+    WaitResult result = waitWithoutFaults(node, paths::isEmpty, poll);
+    if (liveness.stalls.requireVerdict(result, "the node kept a deleted file open")) {
       String problem = "the node kept a deleted file open: ";
       node.handleFailure(
           Event.FailureKind.LEAKED,
@@ -129,23 +129,18 @@ final class CleanupCheck {
   }
 
   private void requireJointExit(Configuration joint) {
-    long timeoutMicros = liveness.bounds.getBoundMicros();
     ClusterNode voter = cluster.getNode(Long.numberOfTrailingZeros(joint.voters()));
-    if (isOverdue(
-        voter, () -> !validator.getSavedConfiguration().equals(joint), () -> {}, timeoutMicros)) {
-      liveness.failNode(
-          Objects.requireNonNullElse(group.getLeader(), voter),
-          "the joint configuration was not left",
-          liveness.describeWaitEnd(timeoutMicros));
-    }
+    WaitResult result =
+        waitWithoutFaults(voter, () -> !validator.getSavedConfiguration().equals(joint), () -> {});
+    liveness.stalls.reportStall(
+        result,
+        Objects.requireNonNullElse(group.getLeader(), voter),
+        "the joint configuration was not left");
   }
 
-  /** Waits for {@code condition}; returns whether it timed out although no fault occurred. */
-  private boolean isOverdue(
-      ClusterNode node, BooleanSupplier condition, Runnable poll, long timeoutMicros) {
-    return faults.isFaultFree()
-        && !liveness.waitForDeferredWork(
-            node, () -> !faults.isFaultFree() || condition.getAsBoolean(), poll, timeoutMicros)
-        && faults.isFaultFree();
+  /** Waits for {@code condition}. A fault completes the wait too. */
+  private WaitResult waitWithoutFaults(ClusterNode node, BooleanSupplier condition, Runnable poll) {
+    return liveness.waitForDeferredWork(
+        node, () -> !faults.isFaultFree() || condition.getAsBoolean(), poll);
   }
 }

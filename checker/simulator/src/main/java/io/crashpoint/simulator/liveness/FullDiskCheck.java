@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -29,12 +30,14 @@ public final class FullDiskCheck {
       int incarnationNumber, long freeBytes, long requiredBytes, Map<String, Long> sizesByPath) {}
 
   private final RunContext context;
+  private final ConsensusGroup group;
   private final Cluster cluster;
   private final Map<Integer, FailedRecovery> failures = new HashMap<>();
   private final long[] writtenBytes;
 
   private FullDiskCheck(RunContext context, ConsensusGroup group) {
     this.context = context;
+    this.group = group;
     cluster = group.getCluster();
     writtenBytes = new long[cluster.getNodes().size()];
   }
@@ -84,6 +87,7 @@ public final class FullDiskCheck {
   }
 
   private void checkRecovery(ClusterNode node, Incarnation incarnation, FailedRecovery failure) {
+    group.getValidator().recordPrecondition(Precondition.RECOVERY_AFTER_FULL_DISK);
     failure.sizesByPath().keySet().removeAll(listSizes(incarnation).keySet());
     long obsoleteBytes = failure.sizesByPath().values().stream().mapToLong(Long::longValue).sum();
     long requiredBytes = Math.max(failure.requiredBytes(), writtenBytes[node.getId()]);
@@ -94,15 +98,7 @@ public final class FullDiskCheck {
           new FailureCause(
               PROBLEM + " of " + obsoleteBytes + " bytes; it had to write only " + requiredBytes,
               PROBLEM);
-      context
-          .queue()
-          .scheduleAfter(
-              0,
-              () -> {
-                if (incarnation.isAlive()) {
-                  node.handleFailure(Event.FailureKind.STALLED, cause);
-                }
-              });
+      DeferredStall.reportStall(context, node, cause);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -8,6 +9,8 @@ import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
+import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 
@@ -23,18 +26,32 @@ public final class IdleVoterChangeCheck {
   private final ConsensusGroup group;
   private final Cluster cluster;
   private final Clients clients;
-  private final LivenessCheck liveness;
+  private final ProgressWait progress;
+  private final StallReporter stalls;
   private final FaultMonitor faults;
+  private final boolean initiallyIdle;
+  private final long initialVoters;
+  private final long requestedVoters;
+  private final long startMicros;
 
   /** Must be created before the change is first requested. */
   public IdleVoterChangeCheck(
-      RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
+      RunContext context,
+      ConsensusGroup group,
+      Clients clients,
+      Recorder recorder,
+      long requestedVoters) {
     this.context = context;
     this.group = group;
     cluster = group.getCluster();
     this.clients = clients;
-    liveness = new LivenessCheck(context, group, clients, recorder);
+    progress = new ProgressWait(context, group, recorder.getBudget());
+    stalls = new StallReporter(context, group, recorder.getStatistics());
     faults = new FaultMonitor(context, group);
+    initiallyIdle = clients.isIdle();
+    initialVoters = group.getSavedVoters();
+    this.requestedVoters = requestedVoters;
+    startMicros = context.queue().getNowMicros();
   }
 
   /**
@@ -42,29 +59,53 @@ public final class IdleVoterChangeCheck {
    * a fault occurs. Otherwise it does not affect the run.
    */
   public void requireCompletion(BooleanSupplier completed, Runnable request) {
-    if (completed.getAsBoolean()
-        || !context.target().getTarget().getCapabilities().contains(Capability.STEADY_STATE)
+    if (!context.target().getTarget().getCapabilities().contains(Capability.STEADY_STATE)
         || !clients.isIdle()
         || !isFaultFree()) {
       return;
     }
-    long timeoutMicros = liveness.bounds.getBoundMicros();
+    boolean incomplete = !completed.getAsBoolean();
+    if (incomplete && isCatchUpIncomplete()) {
+      return;
+    }
+    group
+        .getValidator()
+        .recordPrecondition(
+            Precondition.IDLE_VOTER_CHANGE,
+            incomplete || (initiallyIdle && group.getSavedVoters() != initialVoters));
+    if (!incomplete) {
+      return;
+    }
     cluster.setSettling(true);
-    if (!liveness.waitUntil(
-        () -> completed.getAsBoolean() || !faults.isFaultFree(), request, timeoutMicros)) {
-      liveness.failNode(
+    WaitResult result =
+        progress.waitUntil(() -> completed.getAsBoolean() || !faults.isFaultFree(), request);
+    if (!isCatchUpIncomplete()) {
+      stalls.reportStall(
+          result,
           group.getLeader(),
-          "the requested voter change did not commit in an idle cluster",
-          liveness.describeWaitEnd(timeoutMicros));
+          "the requested voter change did not commit in an idle cluster");
     }
     cluster.setSettling(false);
+  }
+
+  /**
+   * Returns whether a new voter has been contacted, and still lags. A library may abandon each
+   * catch-up that outlasts a timeout of its own.
+   */
+  private boolean isCatchUpIncomplete() {
+    long savedIndex = group.getValidator().getLastSavedCommandIndex();
+    return Arrays.stream(NodeSet.toArray(requestedVoters & ~group.getSavedVoters()))
+        .anyMatch(
+            node ->
+                group.getAppliedCommandIndex(cluster.getNode(node)) < savedIndex
+                    && cluster.getNetwork().getTraffic().hasSentTo(node, startMicros));
   }
 
   /** A node that lost its disk may wait for a write before it counts in a quorum. */
   private boolean isFaultFree() {
     List<ClusterNode> nodes = group.selectNodes(Nodes.ALL);
     return faults.isFaultFree()
-        && !liveness.isAnyNodeBlocked()
+        && !progress.isAnyNodeBlocked()
         && group.getLeader() != null
         && nodes.stream()
             .allMatch(

@@ -1,27 +1,19 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Nodes;
-import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
-import io.crashpoint.simulator.node.FailureCause;
-import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.PendingRequests;
-import io.crashpoint.simulator.node.StallDiagnosis;
 import io.crashpoint.simulator.recording.Recorder;
-import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +24,6 @@ import org.jspecify.annotations.Nullable;
  * read, and a voter that lost its disk must count in a quorum again.
  */
 public final class LivenessCheck {
-  static final String LIVELOCK_DETAIL =
-      " before a livelock without faults exhausted the run's work budget";
-
   private static final String LAGGING_NODE_PROBLEM = "the node did not apply a saved write";
   private static final int QUORUM_ATTEMPT_COUNT = 10;
 
@@ -48,17 +37,15 @@ public final class LivenessCheck {
   private final Clients clients;
   private final Recorder recorder;
   private final TraceValidator validator;
-  final LivenessBounds bounds;
+  final ProgressWait progress;
+  final StallReporter stalls;
+  private final LivenessBounds bounds;
   private final long startMicros;
-  private long waitStartMicros;
   private long previousIndex;
   private long retryTerm;
   private long retryCount;
   private long initialSnapshotCount = Long.MAX_VALUE;
   private boolean restartRequired;
-  private boolean lastingStall;
-  private boolean livelocked;
-  private Nodes healthyNodes = Nodes.ALL;
 
   public LivenessCheck(
       RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
@@ -68,9 +55,10 @@ public final class LivenessCheck {
     this.clients = clients;
     this.recorder = recorder;
     validator = group.getValidator();
-    bounds = new LivenessBounds(context, group, validator);
+    progress = new ProgressWait(context, group, recorder.getBudget());
+    stalls = new StallReporter(context, group, recorder.getStatistics());
+    bounds = progress.getBounds();
     startMicros = context.queue().getNowMicros();
-    waitStartMicros = startMicros;
     previousIndex = validator.getSavedIndex();
   }
 
@@ -86,12 +74,16 @@ public final class LivenessCheck {
     // Damaged data may legally stop or stall its node, so all nodes are then awaited only briefly.
     boolean corrupted = cluster.isAnyNodeCorrupted();
     long bound = corrupted ? context.getElectionTimeouts(10) : bounds.getBoundMicros();
-    if (!waitUntil(() -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound)) {
+    validator.recordPrecondition(Precondition.FINAL_WRITE, !corrupted);
+    WaitResult result =
+        progress.waitUntil(
+            () -> isWriteSaved() && findLaggingMember() == null, this::addWrite, bound);
+    if (!result.isCompleted()) {
       if (isStallReportable()) {
-        failReplication(
+        stalls.reportReplicationStall(
+            result,
             isWriteSaved() ? findLaggingMember() : findBlockingNode(),
-            isWriteSaved() ? LAGGING_NODE_PROBLEM : "the cluster saved no write",
-            describeWaitEnd(bound));
+            isWriteSaved() ? LAGGING_NODE_PROBLEM : "the cluster saved no write");
       } else if (cluster.isAnyNodeCorrupted()
           && cluster.hasCapability(Capability.PROGRESS_WITH_MAJORITY)) {
         var unused = new MajorityCheck(context, group, clients, recorder).checkProgress(0);
@@ -104,12 +96,12 @@ public final class LivenessCheck {
       cluster.getNodes().forEach(node -> requireCompletion(node, bound));
       cluster.getNodes().forEach(node -> requireRecovery(node, bound));
       new CleanupCheck(context, group, validator, this).checkCleanup();
-      new LargeCommandCheck(context, group, clients, recorder, this).checkAcceptance(bound);
+      new LargeCommandCheck(group, clients, this).checkAcceptance();
     } else {
       new CleanupCheck(context, group, validator, this).checkFileLimits();
     }
     cluster.setSettling(false);
-    if (restartRequired || isRecoveryUnchecked(initialCrashCount)) {
+    if (restartRequired || stalls.isRestartRequired() || isRecoveryUnchecked(initialCrashCount)) {
       new LivenessCheck(context, group, clients, recorder).checkLiveness();
     }
   }
@@ -121,7 +113,7 @@ public final class LivenessCheck {
   private boolean isRecoveryUnchecked(long initialCrashCount) {
     boolean crashed = recorder.getStatistics().getCrashCount() > initialCrashCount;
     return !context.queue().isHalted()
-        && !lastingStall
+        && !stalls.hasLastingStall()
         && ((crashed && findLaggingMember() != null)
             || cluster.getNodes().stream()
                 .filter(node -> node.wasStarted() && group.getAppliedCommandIndex(node) < 0)
@@ -135,91 +127,12 @@ public final class LivenessCheck {
 
   /** The nodes other than {@code nodes} keep their failed links, and are not restarted. */
   void endFaults(Nodes nodes) {
-    healthyNodes = nodes;
+    progress.setHealthyNodes(nodes);
     cluster.setSettling(true);
     cluster.disarmSteps();
     clients.dropBacklog();
     cluster.getNetwork().connectNodes(group.resolveNodes(nodes));
     cluster.getNetwork().getSlowdowns().endAll();
-  }
-
-  /**
-   * Restarts nodes that are down and runs {@code action}, each heartbeat interval. A confirmed
-   * livelock ends the wait like a timeout. The timeout starts again while nodes still work off the
-   * commands that existed at the start, or while a throttle of the network can explain the delay.
-   */
-  boolean waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
-    EventQueue queue = context.queue();
-    refillBudget();
-    if (condition.getAsBoolean()) {
-      return true;
-    }
-    waitStartMicros = queue.getNowMicros();
-    Backlog backlog =
-        new Backlog(
-            context,
-            recorder.getBudget().getProgress(),
-            bounds.getLastIndex(group.resolveNodes(Nodes.ALL)),
-            timeoutMicros / 3);
-    Runnable poll =
-        () -> {
-          group.selectNodes(healthyNodes).forEach(ClusterNode::start);
-          backlog.sampleProgress();
-          action.run();
-        };
-    do {
-      long deadlineMicros = queue.getNowMicros() + timeoutMicros;
-      boolean blocked;
-      do {
-        blocked = isAnyNodeBlocked();
-        queue.repeatUntil(
-            poll,
-            context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
-            condition,
-            deadlineMicros - queue.getNowMicros());
-      } while (resumeAfterExhaustion(blocked));
-    } while (!condition.getAsBoolean()
-        && !livelocked
-        && !queue.isHalted()
-        && (backlog.isShrinking() || bounds.isWithinThrottledBound(waitStartMicros)));
-    return condition.getAsBoolean();
-  }
-
-  /**
-   * Resumes the run, and returns whether it had exhausted a budget without confirming a livelock.
-   *
-   * @param faultActive whether a fault was active during that budget, which then does not count
-   */
-  boolean resumeAfterExhaustion(boolean faultActive) {
-    return (!faultActive && recorder.getBudget().extendBudget()) || (refillBudget() && faultActive);
-  }
-
-  /** Returns whether a slow call, a pause or a disk stall that began earlier still lasts. */
-  boolean isAnyNodeBlocked() {
-    long nowMicros = context.queue().getNowMicros();
-    return cluster.getSlowCallEndMicros() > nowMicros
-        || group.selectNodes(healthyNodes).stream()
-            .map(ClusterNode::findIncarnation)
-            .anyMatch(
-                incarnation ->
-                    incarnation != null
-                        && incarnation.getScheduler().getStallEndMicros() > nowMicros);
-  }
-
-  /**
-   * A check that isolates nodes needs all others, so it first waits for the end of their stalls.
-   */
-  void waitForUnblockedNodes() {
-    if (isAnyNodeBlocked()) {
-      waitUntil(() -> !isAnyNodeBlocked(), () -> {}, bounds.getBoundMicros());
-    }
-  }
-
-  /** Returns whether a livelock had exhausted the budget. */
-  boolean refillBudget() {
-    livelocked = context.queue().isWorkLimitExceeded();
-    recorder.getBudget().refillBudget();
-    return livelocked;
   }
 
   private void requireCompletion(ClusterNode node, long timeoutMicros) {
@@ -228,26 +141,35 @@ public final class LivenessCheck {
           PendingRequests requests = incarnation.getPendingRequests();
           BooleanSupplier completed = requests.createCompletionCondition();
           BooleanSupplier ended = () -> !incarnation.isAlive() || completed.getAsBoolean();
+          validator.recordPrecondition(Precondition.FINAL_REQUESTS, requests.hasHadRequest());
           // The writes of the first wait are a load, under which a library need not progress.
-          if (!waitForDeferredWork(node, ended, () -> {}, timeoutMicros)
-              && !waitUntil(ended, () -> {}, timeoutMicros)) {
-            reportStall(node, Objects.requireNonNull(requests.describeOldest()), timeoutMicros);
+          WaitResult result =
+              progress.judgeAttempt(
+                  () ->
+                      progress.tryUntil(ended, createTrigger(node), timeoutMicros)
+                          || progress.tryUntil(ended, () -> {}, timeoutMicros),
+                  timeoutMicros);
+          if (!result.isCompleted()) {
+            reportStall(result, node, Objects.requireNonNull(requests.describeOldest()));
           }
         });
   }
 
-  /** Like {@link #waitUntil}, for work that {@code node} may defer. */
-  boolean waitForDeferredWork(
-      ClusterNode node, BooleanSupplier condition, Runnable action, long timeoutMicros) {
-    retryCount = 0;
-    initialSnapshotCount = group.getSavedSnapshotCount(node);
-    return waitUntil(
+  /** Waits for work that {@code node} may defer. */
+  WaitResult waitForDeferredWork(ClusterNode node, BooleanSupplier condition, Runnable action) {
+    Runnable trigger = createTrigger(node);
+    return progress.waitUntil(
         condition,
         () -> {
           action.run();
-          triggerDeferredRequests(node);
-        },
-        timeoutMicros);
+          trigger.run();
+        });
+  }
+
+  private Runnable createTrigger(ClusterNode node) {
+    retryCount = 0;
+    initialSnapshotCount = group.getSavedSnapshotCount(node);
+    return () -> triggerDeferredRequests(node);
   }
 
   /**
@@ -271,50 +193,61 @@ public final class LivenessCheck {
 
   /** A restarted node must recover even if it is no member, as it must in a probe. */
   private void requireRecovery(ClusterNode node, long timeoutMicros) {
-    if (node.getIncarnationNumber() > 1
-        && !waitUntil(() -> !node.isRecovering(), () -> {}, timeoutMicros)) {
-      reportStall(node, LAGGING_NODE_PROBLEM, timeoutMicros);
+    if (node.getIncarnationNumber() > 1) {
+      validator.recordPrecondition(Precondition.FINAL_RECOVERY);
+      WaitResult result = progress.waitUntil(() -> !node.isRecovering(), () -> {}, timeoutMicros);
+      reportStall(result, node, LAGGING_NODE_PROBLEM);
     }
   }
 
   private void requireRead(long timeoutMicros) {
-    long previousCount = clients.getAnsweredReadCount();
-    if (clients.areReadsSupported()
-        && !waitUntil(
-            () -> clients.getAnsweredReadCount() > previousCount,
-            () -> clients.callLeader(true),
-            timeoutMicros)) {
-      reportStall(group.getLeader(), "the cluster answered no read", timeoutMicros);
+    if (clients.areReadsSupported()) {
+      validator.recordPrecondition(Precondition.FINAL_READ);
+      long previousCount = clients.getAnsweredReadCount();
+      WaitResult result =
+          progress.waitUntil(
+              () -> clients.getAnsweredReadCount() > previousCount,
+              () -> clients.callLeader(true),
+              timeoutMicros);
+      reportStall(result, group.getLeader(), "the cluster answered no read");
     }
   }
 
+  private void requireQuorumWith(ClusterNode node) {
+    WaitResult result =
+        progress.judgeAttempt(() -> saveWriteWith(node), context.getLivenessBoundMicros());
+    reportStall(result, node, "the node counted in no quorum");
+  }
+
   /**
-   * Requires a write that is saved while a minority of the other voters is isolated. The node may
+   * Returns whether a write is saved while a minority of the other voters is isolated. The node may
    * need those voters to finish its catch-up, so they return between the attempts.
    */
-  private void requireQuorumWith(ClusterNode node) {
+  private boolean saveWriteWith(ClusterNode node) {
     long timeoutMicros = context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
     for (int attempt = 0; attempt < QUORUM_ATTEMPT_COUNT; attempt++) {
-      waitForUnblockedNodes();
+      progress.waitForUnblockedNodes();
       long voters = validator.getSavedConfiguration().voters();
       if (!NodeSet.contains(voters, node.getId())) {
-        return;
+        return true;
       }
+      validator.recordPrecondition(Precondition.QUORUM_AFTER_DISK_LOSS);
       // The quorum also needs every voter that stays, so a slow disk must first empty its queue.
-      waitUntil(() -> areLogsDurable(voters), () -> {}, timeoutMicros + bounds.getBacklogMicros());
+      progress.tryUntil(
+          () -> areLogsDurable(voters), () -> {}, timeoutMicros + bounds.getBacklogMicros());
       long minority = selectMinority(voters, node);
       cluster.getNetwork().isolateNodes(minority);
       // An isolated voter may already have acknowledged any entry that exists now.
       previousIndex = bounds.getLastIndex(voters);
       retryCount = 0;
-      boolean saved = waitUntil(this::isWriteSaved, this::addWrite, timeoutMicros);
+      boolean saved = progress.tryUntil(this::isWriteSaved, this::addWrite, timeoutMicros);
       cluster.getNetwork().healNodes(minority);
       if (saved) {
-        return;
+        return true;
       }
-      waitUntil(() -> false, () -> {}, timeoutMicros);
+      progress.tryUntil(() -> false, () -> {}, timeoutMicros);
     }
-    reportStall(node, "the node counted in no quorum", QUORUM_ATTEMPT_COUNT * timeoutMicros);
+    return false;
   }
 
   private boolean areLogsDurable(long voters) {
@@ -375,9 +308,10 @@ public final class LivenessCheck {
         .orElseGet(() -> group.getLeader() == null ? findLaggingMember() : group.getLeader());
   }
 
-  void reportStall(@Nullable ClusterNode stalledNode, String problem, long timeoutMicros) {
-    if (isStallReportable()) {
-      failNode(stalledNode, problem, describeWaitEnd(timeoutMicros));
+  /** Reports {@code result} unless a fault during this check explains it. */
+  void reportStall(WaitResult result, @Nullable ClusterNode stalledNode, String problem) {
+    if (!result.isCompleted() && isStallReportable()) {
+      stalls.reportStall(result, stalledNode, problem);
     }
   }
 
@@ -389,80 +323,5 @@ public final class LivenessCheck {
     boolean slowed = cluster.getSlowCallEndMicros() > startMicros;
     restartRequired |= slowed;
     return !slowed;
-  }
-
-  /**
-   * Returns whether a stall was reported that no restart is expected to cure. A mask may excuse it.
-   */
-  boolean hasLastingStall() {
-    return lastingStall;
-  }
-
-  /** Describes how the last wait ended. */
-  String describeWaitEnd(long timeoutMicros) {
-    return livelocked ? LIVELOCK_DETAIL : formatTimeout(timeoutMicros);
-  }
-
-  static String formatTimeout(long timeoutMicros) {
-    return " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
-  }
-
-  /** Ends the incarnation of {@code stalledNode}, or else of the first node, as stalled. */
-  void failNode(@Nullable ClusterNode stalledNode, String problem, String detail) {
-    failNode(stalledNode, problem, detail, false);
-  }
-
-  private void failNode(
-      @Nullable ClusterNode stalledNode,
-      String problem,
-      String detail,
-      boolean replicationStalled) {
-    if (cluster.getNetwork().hasSlowTransmissionSince(getWindowStartMicros())) {
-      lastingStall = true;
-      recorder
-          .getStatistics()
-          .setUndecidedStall(
-              "%s, but one message takes a heartbeat interval or more at a network.bandwidth of %s; raise the bandwidth, or lower snapshot.chunk_bytes and traffic.value_bytes"
-                  .formatted(
-                      problem,
-                      EnvironmentSettings.BANDWIDTH
-                          .getType()
-                          .format(context.getSetting(EnvironmentSettings.BANDWIDTH))));
-      return;
-    }
-    ClusterNode node = Objects.requireNonNullElse(stalledNode, cluster.getNode(0));
-    node.start();
-    // An I/O error excuses this incarnation's stall, but not the next incarnation's.
-    restartRequired |= node.hasInjectedError();
-    lastingStall |= !node.hasInjectedError();
-    List<Incarnation> peers = new ArrayList<>();
-    group.selectNodes(Nodes.LEADER).forEach(leader -> leader.withIncarnation(peers::add));
-    cluster.getNodes().forEach(peer -> peer.withIncarnation(peers::add));
-    StallDiagnosis diagnosis =
-        new StallDiagnosis(new FailureCause(problem + detail, problem), getWindowStartMicros());
-    if (replicationStalled) {
-      cluster.getNodes().stream()
-          .filter(peer -> group.getLeaderTerm(peer) == 0)
-          .forEach(follower -> follower.withIncarnation(diagnosis::ignoreOutlivedExceptions));
-    }
-    String protocolMechanism =
-        replicationStalled
-            ? ReplicationDiagnosis.describeStall(group, validator, node, getWindowStartMicros())
-            : "";
-    if (node.isRunning() || !node.hasInjectedError()) {
-      node.failIncarnation(
-          Event.FailureKind.STALLED,
-          incarnation -> diagnosis.explainStall(incarnation, peers, protocolMechanism));
-    }
-  }
-
-  /** Like {@link #failNode}, for a {@code problem} that any stage of the protocol may cause. */
-  void failReplication(@Nullable ClusterNode stalledNode, String problem, String detail) {
-    failNode(stalledNode, problem, detail, true);
-  }
-
-  /** Returns the middle of the last wait. What follows it repeats, and is no effect of a fault. */
-  private long getWindowStartMicros() {
-    return (waitStartMicros + context.queue().getNowMicros()) / 2;
   }
 }

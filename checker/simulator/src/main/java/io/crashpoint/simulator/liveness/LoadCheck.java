@@ -1,8 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.setting.EnvironmentSettings;
-import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -36,6 +35,8 @@ public final class LoadCheck {
 
   private static final int REFUSAL_TIMEOUTS_PER_BOUND = 4;
 
+  private static final String LAGGING_PROBLEM = "the node did not catch up while writes continued";
+
   private record Acknowledgement(long timeMicros, long index) {}
 
   private final RunContext context;
@@ -53,7 +54,8 @@ public final class LoadCheck {
   private long requiredIndex;
 
   private long caughtUpNodes;
-  private long lastFaultMicros;
+  private boolean faultOccurred;
+  private boolean interrupted;
   private long nextSnapshotMicros;
   private @Nullable String settingConflict;
 
@@ -67,7 +69,6 @@ public final class LoadCheck {
     queue = context.queue();
     installCounts = new int[cluster.getNodes().size()];
     startIndex = validator.getSavedIndex();
-    lastFaultMicros = queue.getNowMicros();
   }
 
   /**
@@ -82,46 +83,31 @@ public final class LoadCheck {
     LivenessCheck liveness = new LivenessCheck(context, group, clients, recorder);
     liveness.endFaults();
     cluster.startNewNodes(voters);
-    long timeoutMicros = liveness.bounds.getBoundMicros();
+    boolean changeRequired = !areVotersCommitted(voters);
+    long timeoutMicros = liveness.progress.getBounds().getBoundMicros();
     VoterChangeRequest request =
         new VoterChangeRequest(voters, timeoutMicros / REFUSAL_TIMEOUTS_PER_BOUND);
     GroupTrace.EventObserver observer = (node, event) -> observeEvent(node, event, request);
     group.getTrace().addObserver(observer);
     PacedWriter writer = new PacedWriter(context, clients);
-    liveness.refillBudget();
-    boolean blocked = liveness.isAnyNodeBlocked();
-    long budgetStartMicros = queue.getNowMicros();
+    Runnable sendRequests = () -> sendRequests(voters, request, writer);
     while (!queue.isHalted()
         && settingConflict == null
         && validator.getFirstViolation() == null
         && !cluster.excuseStallByDamage()
-        && !liveness.hasLastingStall()
+        && !liveness.stalls.hasLastingStall()
         && !isComplete(voters)) {
-      if (cluster.getSlowCallEndMicros() > queue.getNowMicros()) {
-        restartBounds();
-      }
-      ClusterNode reinstalling = findReinstallingNode();
-      if (reinstalling != null) {
-        reportRepeatedInstalls(liveness, reinstalling);
-        restartBounds();
-      } else if (queue.getNowMicros() - lastFaultMicros > timeoutMicros
-          && !liveness.bounds.isWithinThrottledBound(lastFaultMicros)) {
-        reportStall(liveness, LivenessCheck.formatTimeout(timeoutMicros));
-        restartBounds();
-      }
-      sendRequests(voters, request, writer);
-      queue.advanceTime(context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL));
-      updateProgress();
-      if (queue.isWorkLimitExceeded()) {
-        if (!liveness.resumeAfterExhaustion(blocked || lastFaultMicros > budgetStartMicros)
-            && !isComplete(voters)) {
-          reportStall(liveness, LivenessCheck.LIVELOCK_DETAIL);
-          restartBounds();
-        }
-        blocked = liveness.isAnyNodeBlocked();
-        budgetStartMicros = queue.getNowMicros();
+      WaitResult result =
+          liveness.progress.judgeAttempt(
+              () -> loadCluster(liveness.progress, voters, sendRequests, timeoutMicros),
+              timeoutMicros);
+      if (!result.isCompleted() && !queue.isHalted()) {
+        reportStall(liveness, result);
       }
     }
+    boolean checked = isComplete(voters) && findSettingConflict() == null;
+    validator.recordPrecondition(Precondition.LOAD_CATCH_UP, checked);
+    validator.recordPrecondition(Precondition.LOAD_VOTER_CHANGE, checked && changeRequired);
     group.getTrace().removeObserver(observer);
     cluster.setSettling(false);
     if (settingConflict != null) {
@@ -129,8 +115,32 @@ public final class LoadCheck {
     }
   }
 
+  /**
+   * Returns false at a stall. Addressed faults may still be due; one ends the attempt, so that the
+   * bounds count only what follows the last.
+   */
+  private boolean loadCluster(
+      ProgressWait progress, long voters, Runnable sendRequests, long timeoutMicros) {
+    long startMicros = queue.getNowMicros();
+    Arrays.fill(installCounts, 0);
+    faultOccurred = false;
+    interrupted = false;
+    Runnable poll =
+        () -> {
+          if (queue.getNowMicros() > startMicros) {
+            updateProgress();
+            faultOccurred |= cluster.getSlowCallEndMicros() > startMicros;
+            interrupted = faultOccurred || isComplete(voters) || findReinstallingNode() != null;
+          }
+          if (!interrupted) {
+            sendRequests.run();
+          }
+        };
+    progress.tryUntil(() -> interrupted, poll, timeoutMicros);
+    return faultOccurred || isComplete(voters) || cluster.excuseStallByDamage();
+  }
+
   private void sendRequests(long voters, VoterChangeRequest request, PacedWriter writer) {
-    group.selectNodes(Nodes.ALL).forEach(ClusterNode::start);
     ClusterNode leader = group.getLeader();
     if (leader == null) {
       return;
@@ -139,7 +149,7 @@ public final class LoadCheck {
     if (!areVotersCommitted(voters)) {
       long nextVoters =
           request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
-      group.getMembershipRequests().changeVoters(leader, nextVoters);
+      group.getMembershipRequests().changeVoters(nextVoters);
     }
     if (queue.getNowMicros() >= nextSnapshotMicros) {
       nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
@@ -176,14 +186,8 @@ public final class LoadCheck {
     } else if (event instanceof Event.Crashed
         || (event instanceof Event.Failed failed && failed.faultInjected())
         || (event instanceof Event.StorageCalled call && call.failed())) {
-      restartBounds();
+      faultOccurred = true;
     }
-  }
-
-  /** Addressed faults may still be due; the bounds count only what follows the last one. */
-  private void restartBounds() {
-    lastFaultMicros = queue.getNowMicros();
-    Arrays.fill(installCounts, 0);
   }
 
   private boolean isComplete(long voters) {
@@ -230,31 +234,25 @@ public final class LoadCheck {
     return null;
   }
 
-  private void reportRepeatedInstalls(LivenessCheck liveness, ClusterNode node) {
-    settingConflict = findSettingConflict();
-    if (settingConflict == null) {
-      liveness.failNode(
-          node,
-          "the node did not catch up while writes continued",
-          ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults");
-    }
-  }
-
-  private void reportStall(LivenessCheck liveness, String detail) {
+  private void reportStall(LivenessCheck liveness, WaitResult result) {
     settingConflict = findSettingConflict();
     if (settingConflict != null) {
       return;
     }
+    StallReporter stalls = liveness.stalls;
+    ClusterNode reinstalling = findReinstallingNode();
     long lagging = getLaggingMembers();
-    if (requiredIndex <= startIndex) {
-      liveness.failReplication(liveness.findBlockingNode(), "the cluster saved no write", detail);
+    if (reinstalling != null) {
+      String detail = ", in " + MAX_INSTALL_COUNT + " snapshot installs without faults";
+      stalls.reportStall(result.withStallDetail(detail), reinstalling, LAGGING_PROBLEM);
+    } else if (requiredIndex <= startIndex) {
+      stalls.reportReplicationStall(
+          result, liveness.findBlockingNode(), "the cluster saved no write");
     } else if (lagging != 0) {
-      liveness.failReplication(
-          cluster.getNode(Long.numberOfTrailingZeros(lagging)),
-          "the node did not catch up while writes continued",
-          detail);
+      stalls.reportReplicationStall(
+          result, cluster.getNode(Long.numberOfTrailingZeros(lagging)), LAGGING_PROBLEM);
     } else {
-      liveness.failNode(group.getLeader(), "the requested voter change did not commit", detail);
+      stalls.reportStall(result, group.getLeader(), "the requested voter change did not commit");
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
@@ -59,6 +60,8 @@ public final class MajorityCheck {
       cluster.getNetwork().isolateNodes(failedNodes);
     }
     requireProgress(liveness::isWriteSaved, liveness::addWrite, "saved no write");
+    validator.recordPrecondition(
+        Precondition.MAJORITY_PROGRESS, progressRequired && isProgressRequired());
     long readCount = clients.getAnsweredReadCount();
     if (clients.areReadsSupported()) {
       requireProgress(
@@ -89,27 +92,28 @@ public final class MajorityCheck {
               () -> group.getLeaderTerm(leader) == 0 || completed.getAsBoolean(),
               () -> liveness.triggerDeferredRequests(leader),
               "left a request pending");
+          validator.recordPrecondition(
+              Precondition.MAJORITY_REQUESTS,
+              progressRequired && incarnation.getPendingRequests().hasHadRequest());
         });
   }
 
   private void requireProgress(BooleanSupplier condition, Runnable request, String problem) {
-    long timeoutMicros = liveness.bounds.getBoundMicros();
     Runnable action =
         () -> {
           progressRequired &= isProgressRequired();
           request.run();
         };
-    if (!liveness.waitUntil(
-            () -> !progressRequired || condition.getAsBoolean(), action, timeoutMicros)
-        && isProgressRequired()) {
+    WaitResult result =
+        liveness.progress.waitUntil(() -> !progressRequired || condition.getAsBoolean(), action);
+    if (!result.isCompleted() && isProgressRequired()) {
       long voters = connectedNodes & validator.getSavedConfiguration().voters();
       long leader = voters & group.resolveNodes(Nodes.LEADER);
       ClusterNode node = cluster.getNode(Long.numberOfTrailingZeros(leader == 0 ? voters : leader));
-      String detail = liveness.describeWaitEnd(timeoutMicros);
       if (liveness.isWriteSaved()) {
-        liveness.failNode(node, "a connected majority " + problem, detail);
+        liveness.stalls.reportStall(result, node, "a connected majority " + problem);
       } else {
-        liveness.failReplication(node, "a connected majority " + problem, detail);
+        liveness.stalls.reportReplicationStall(result, node, "a connected majority " + problem);
       }
     }
   }

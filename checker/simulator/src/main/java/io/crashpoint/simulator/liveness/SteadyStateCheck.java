@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -27,8 +28,8 @@ public final class SteadyStateCheck {
   /** A longer snapshot interval would take too many writes to check. */
   private static final int MAX_SNAPSHOT_INTERVAL = 100;
 
-  /** The bounds grow with the log, so writes to a node that lags further would never end a wait. */
-  private static final int MAX_BACKLOG_ENTRIES = 10 * MAX_SNAPSHOT_INTERVAL;
+  /** More writes would only lengthen the backlog of a node that applies none of them. */
+  private static final int MAX_UNAPPLIED_WRITE_COUNT = 10 * MAX_SNAPSHOT_INTERVAL;
 
   private static final int MAX_DISRUPTION_COUNT = 5;
 
@@ -42,6 +43,9 @@ public final class SteadyStateCheck {
 
   private long nextRequestMicros;
   private boolean faultFree = true;
+  private long disruptingFollower;
+  private long lastAppliedIndex;
+  private long unappliedWriteCount;
 
   public SteadyStateCheck(
       RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
@@ -64,6 +68,7 @@ public final class SteadyStateCheck {
     // Overlapping removals leave some libraries without any voter; the first node is then named.
     long voters = group.getSavedVoters();
     requireCondition(
+        Precondition.QUIET_PERIOD,
         cluster.getNode(voters == 0 ? 0 : Long.numberOfTrailingZeros(voters)),
         quietPeriod::isComplete,
         quietPeriod::restartIfActive,
@@ -72,6 +77,7 @@ public final class SteadyStateCheck {
     cluster.getNodes().forEach(this::requireAutomaticSnapshot);
     for (ClusterNode node : cluster.getNodes()) {
       requireSnapshot(
+          Precondition.REQUESTED_SNAPSHOT,
           node,
           () -> group.submitCall(node, TargetNode::requestSnapshot),
           "the node took no requested snapshot");
@@ -91,30 +97,35 @@ public final class SteadyStateCheck {
    * A follower that cannot reach the leader for a while must not depose it, then or on its return.
    */
   private void requireUndisturbedLeader() {
-    liveness.waitForUnblockedNodes();
+    liveness.progress.waitForUnblockedNodes();
+    WaitResult result = liveness.progress.judgeAttempt(this::keepsLeaderOnce, 0);
+    if (!result.isCompleted()) {
+      liveness.stalls.reportStall(
+          result.withStallDetail(", " + MAX_DISRUPTION_COUNT + " times in a row"),
+          cluster.getNode(Long.numberOfTrailingZeros(disruptingFollower)),
+          "a follower that lost only its link to the leader caused an election");
+    }
+  }
+
+  /** Also returns true if the cluster need not keep its leader. */
+  private boolean keepsLeaderOnce() {
     FaultMonitor faults = new FaultMonitor(context, group);
-    for (int count = 1;
-        faultFree && quietPeriod.areHeartbeatsTimely() && group.waitForLeader();
-        count++) {
-      long leader = group.resolveNodes(Nodes.LEADER);
-      long followers = group.getSavedVoters() & ~leader;
-      if (Long.bitCount(group.getSavedVoters()) < 3) {
-        return;
+    for (int count = 0; count < MAX_DISRUPTION_COUNT; count++) {
+      if (!faultFree
+          || !quietPeriod.areHeartbeatsTimely()
+          || !group.waitForLeader()
+          || Long.bitCount(group.getSavedVoters()) < 3
+          || !cluster.toleratesPartialPartitions()) {
+        return true;
       }
-      ClusterNode follower = cluster.getNode(Long.numberOfTrailingZeros(followers));
-      if (!cluster.toleratesPartialPartitions()
-          || !causesElection(leader, Long.lowestOneBit(followers))
-          || !faults.isFaultFree()) {
-        return;
-      }
-      if (count == MAX_DISRUPTION_COUNT) {
-        liveness.failNode(
-            follower,
-            "a follower that lost only its link to the leader caused an election",
-            ", " + count + " times in a row");
-        return;
+      disruptingFollower = Long.lowestOneBit(getFollowers());
+      boolean elected = causesElection(group.resolveNodes(Nodes.LEADER), disruptingFollower);
+      validator.recordPrecondition(Precondition.UNDISTURBED_LEADER, faults.isFaultFree());
+      if (!elected || !faults.isFaultFree()) {
+        return true;
       }
     }
+    return false;
   }
 
   private boolean causesElection(long leader, long follower) {
@@ -131,21 +142,31 @@ public final class SteadyStateCheck {
     Incarnation incarnation = node.findIncarnation();
     long interval = incarnation == null ? 0 : incarnation.getSettings().snapshotIntervalEntries();
     if (interval > 0 && interval <= MAX_SNAPSHOT_INTERVAL) {
+      lastAppliedIndex = Long.MIN_VALUE;
       requireSnapshot(
+          Precondition.AUTOMATIC_SNAPSHOT,
           node,
-          () -> {
-            long lastIndex = liveness.bounds.getLastIndex(group.resolveNodes(Nodes.LEADER));
-            if (lastIndex - group.getAppliedCommandIndex(node) < MAX_BACKLOG_ENTRIES) {
-              LongStream.rangeClosed(0, interval / 4).forEach(index -> clients.callLeader(false));
-            }
-          },
+          () -> addWrites(node, 1 + interval / 4),
           "the node took no snapshot at its interval");
     }
   }
 
-  private void requireSnapshot(ClusterNode node, Runnable request, String problem) {
+  private void addWrites(ClusterNode node, long writeCount) {
+    if (group.getAppliedCommandIndex(node) != lastAppliedIndex) {
+      lastAppliedIndex = group.getAppliedCommandIndex(node);
+      unappliedWriteCount = 0;
+    }
+    if (unappliedWriteCount < MAX_UNAPPLIED_WRITE_COUNT) {
+      unappliedWriteCount += writeCount;
+      LongStream.range(0, writeCount).forEach(index -> clients.callLeader(false));
+    }
+  }
+
+  private void requireSnapshot(
+      Precondition precondition, ClusterNode node, Runnable request, String problem) {
     long appliedIndex = group.getAppliedCommandIndex(node);
     requireCondition(
+        precondition,
         node,
         () ->
             !NodeSet.contains(LivenessCheck.getMembers(validator), node.getId())
@@ -166,20 +187,19 @@ public final class SteadyStateCheck {
     }
     long voters = previousVoters & ~Long.highestOneBit(getFollowers());
     requireCondition(
+        Precondition.REQUESTED_REMOVAL,
         Objects.requireNonNullElse(
             group.getLeader(), cluster.getNode(Long.numberOfTrailingZeros(voters))),
         () ->
             group.getSavedVoters() != previousVoters
                 && group.areVotersSaved(group.getSavedVoters()),
-        () ->
-            group
-                .selectNodes(Nodes.LEADER)
-                .forEach(leader -> group.getMembershipRequests().changeVoters(leader, voters)),
+        () -> group.getMembershipRequests().changeVoters(voters),
         "the requested voter change did not commit");
   }
 
   private void requireTransfer(ClusterNode successor) {
     requireCondition(
+        Precondition.REQUESTED_TRANSFER,
         successor,
         () ->
             group.getLeaderTerm(successor) != 0
@@ -198,9 +218,13 @@ public final class SteadyStateCheck {
 
   /** Runs {@code request} in each election timeout. After a fault, nothing more is required. */
   private void requireCondition(
-      ClusterNode node, BooleanSupplier condition, Runnable request, String problem) {
+      Precondition precondition,
+      ClusterNode node,
+      BooleanSupplier condition,
+      Runnable request,
+      String problem) {
     FaultMonitor faults = new FaultMonitor(context, group);
-    long timeoutMicros = liveness.bounds.getBoundMicros();
+    boolean required = !condition.getAsBoolean();
     nextRequestMicros = 0;
     Runnable action =
         () -> {
@@ -210,9 +234,11 @@ public final class SteadyStateCheck {
             request.run();
           }
         };
-    if (!liveness.waitUntil(() -> !faultFree || condition.getAsBoolean(), action, timeoutMicros)
-        && faults.isFaultFree()) {
-      liveness.failNode(node, problem, liveness.describeWaitEnd(timeoutMicros));
+    WaitResult result =
+        liveness.progress.waitUntil(() -> !faultFree || condition.getAsBoolean(), action);
+    if (required && faultFree && faults.isFaultFree()) {
+      validator.recordPrecondition(precondition);
+      liveness.stalls.reportStall(result, node, problem);
     }
   }
 }

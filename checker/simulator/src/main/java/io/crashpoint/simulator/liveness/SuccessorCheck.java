@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -59,6 +60,7 @@ public final class SuccessorCheck {
     cluster.setSettling(false);
     String cause = new MajorityCheck(context, group, clients, recorder).checkProgress(minority);
     network.healNodes(minority);
+    group.getValidator().recordPrecondition(Precondition.SUCCESSOR_PROGRESS, cause == null);
     return cause;
   }
 

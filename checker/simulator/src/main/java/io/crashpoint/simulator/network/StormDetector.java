@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.network;
 
-import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.simulator.run.RunContext;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
@@ -79,10 +78,8 @@ public final class StormDetector {
   }
 
   private long computeGrowthLimit() {
-    long chunkCount =
-        (context.getSetting(ClusterSettings.SNAPSHOT_BYTES) + context.getValueBytes())
-            / context.startedSteps().getSmallestChunkBytes();
     return (congested ? CONFIRMING_GROWTH : SUSPICIOUS_GROWTH)
-        + MESSAGES_PER_ITEM * (context.startedSteps().countOperations() + chunkCount);
+        + MESSAGES_PER_ITEM
+            * (context.startedSteps().countOperations() + context.countStateChunks());
   }
 }

@@ -5,6 +5,7 @@ import io.crashpoint.sandbox.tcp.TcpLinks;
 import io.crashpoint.sandbox.tcp.TcpNetwork;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
@@ -47,7 +48,11 @@ public final class TcpTransport implements TcpLinks {
 
   /** Returns a host of {@code node} on a network of its own, on which every peer is unreachable. */
   public static TcpHost createIsolatedHost(RunContext context, int node) {
-    Network network = new Network(context, packet -> {});
+    Network network =
+        new Network(
+            context,
+            new ProgressTracker(context.scenario().settings().getNodeCount()),
+            packet -> {});
     network.isolateNodes(NodeSet.createSingleton(node));
     TcpTransport transport = network.getTcp();
     return IntStream.range(0, transport.nodeCount)

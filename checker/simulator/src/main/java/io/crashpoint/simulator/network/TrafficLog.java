@@ -78,6 +78,12 @@ public final class TrafficLog {
         : "heartbeats are unanswered";
   }
 
+  /** Returns whether any message was sent to {@code receiver} after {@code startMicros}. */
+  public boolean hasSentTo(int receiver, long startMicros) {
+    Links links = new Links((1L << nodeCount) - 1, NodeSet.createSingleton(receiver), startMicros);
+    return Arrays.stream(Message.Kind.values()).anyMatch(links::hasCarried);
+  }
+
   private int getIndex(int sender, int receiver, Message.Kind kind, boolean success) {
     return ((sender * nodeCount + receiver) * KIND_COUNT + kind.ordinal()) * 2 + (success ? 1 : 0);
   }

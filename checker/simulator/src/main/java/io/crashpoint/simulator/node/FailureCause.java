@@ -50,6 +50,11 @@ public record FailureCause(
     return formatMethod(frame) + "(" + frame.getFileName() + ":" + frame.getLineNumber() + ")";
   }
 
+  /** Returns the method of a result of {@link #formatFrame}. */
+  static String formatMethod(String frame) {
+    return frame.replaceAll("lambda\\$(.*)\\$[0-9]+\\(", "$1(").replaceAll("\\(.*", "");
+  }
+
   static String formatMethod(StackTraceElement frame) {
     String method = LAMBDA_NAME.matcher(frame.getMethodName()).replaceAll("$1");
     return frame.getClassName().substring(frame.getClassName().lastIndexOf('.') + 1) + "." + method;

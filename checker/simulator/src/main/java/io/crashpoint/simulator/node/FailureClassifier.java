@@ -25,7 +25,8 @@ final class FailureClassifier {
   /** How an incarnation failed. */
   record Failure(Event.FailureKind kind, FailureCause cause) {}
 
-  static final Failure HANG =
+  /** The text is part of stored findings' digests. */
+  static final Failure RECURSION =
       new Failure(
           Event.FailureKind.HUNG,
           new FailureCause("a task exceeded its loop budget", "loop budget"));
@@ -108,9 +109,8 @@ final class FailureClassifier {
   /** Classifies an {@code exception} that the library threw or reported, as {@code kind} says. */
   static Failure classifyException(
       Event.FailureKind kind, Throwable exception, RunContext context) {
-    if (findRootCause(exception) instanceof StackOverflowError
-        || context.sandbox().isBudgetExceeded()) {
-      return HANG;
+    if (findRootCause(exception) instanceof StackOverflowError) {
+      return RECURSION;
     }
     recordMissingHostPath(exception, context);
     return new Failure(kind, describeException(exception, context.target()));
@@ -144,6 +144,15 @@ final class FailureClassifier {
                         "it needs the host's path "
                             + path
                             + "; create its directory in formatNode, or configure a path below the data directory"));
+  }
+
+  /** {@code loopName} ends with a source line, which does not group findings. */
+  static Failure describeEndlessLoop(String loopName) {
+    return new Failure(
+        Event.FailureKind.HUNG,
+        new FailureCause(
+            "a loop in " + loopName + " repeats its state",
+            "endless loop in " + FailureCause.formatMethod(loopName)));
   }
 
   /** Describes a deadlock by its threads' stacks, and groups it by where they wait. */

@@ -117,11 +117,9 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
           }
           formatter.formatted = true;
         });
-    if (!ownContext
-        .queue()
-        .runUntil(
-            () -> formatter.formatted || formatter.failure != null,
-            context.getLivenessBoundMicros())) {
+    BooleanSupplier finished = () -> formatter.formatted || formatter.failure != null;
+    if (!ownContext.confirmAttempt(
+        () -> ownContext.queue().runUntil(finished, context.getLivenessBoundMicros()))) {
       formatter.handleFailure(
           Event.FailureKind.STALLED, new FailureCause("formatNode did not return", ""));
     }
@@ -154,7 +152,6 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       boolean capturePoints) {
     RunContext context = RunContext.create(target, scenario, new PagePool(0));
     context.queue().advanceTime(startTime.virtualMicros());
-    long deadlineMicros = startTime.virtualMicros() + context.getRecoveryBoundMicros();
     IsolatedNode probe =
         new IsolatedNode(context, node, startTime.incarnationNumber(), image, roles);
     probe.probing = true;
@@ -163,10 +160,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
     WorkBudget budget = new WorkBudget(context);
     probe.incarnation.addReplica(probe, Replica.ROOT_DIRECTORY).startLibrary();
     BooleanSupplier finished = () -> probe.state != null || probe.failure != null;
-    do {
-      context.queue().runUntil(finished, deadlineMicros - context.queue().getNowMicros());
-    } while (budget.extendBudget());
-    if (!finished.getAsBoolean()) {
+    if (!context.confirmAttempt(() -> waitForRecovery(context, budget, finished))) {
       probe.handleFailure(
           Event.FailureKind.STALLED,
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));
@@ -183,6 +177,15 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
         readSet,
         files,
         probe.points);
+  }
+
+  private static boolean waitForRecovery(
+      RunContext context, WorkBudget budget, BooleanSupplier finished) {
+    long deadlineMicros = context.queue().getNowMicros() + context.getRecoveryBoundMicros();
+    do {
+      context.queue().runUntil(finished, deadlineMicros - context.queue().getNowMicros());
+    } while (budget.extendBudget());
+    return finished.getAsBoolean();
   }
 
   @Override

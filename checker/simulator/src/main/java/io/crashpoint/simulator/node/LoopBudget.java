@@ -1,67 +1,52 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.loops.LoopTrial;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.simulator.run.RunContext;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Decides when a task is hung. Its first budget allows for the sizes of the scenario. Exhausting
- * that is only a suspicion: the task gets many more, and then some passes over all of its files,
- * whose sizes the library chooses. The bytes that it reads or writes earn further budgets.
- */
+/** Starts the {@link LoopTrial} of a task that runs for long, and ends the task when that ends. */
 final class LoopBudget {
-  static final int MAX_GRANT_COUNT = 16;
+  /** In units of {@link Sandbox#BASE_BUDGET}. Comparing states would slow shorter tasks down. */
+  private static final int GRANTS_BEFORE_TRIAL = 10;
 
   private static final int ENTRY_OVERHEAD_BYTES = 100;
-  private static final int PASSES_PER_FILE = 4;
 
   /** Allows for a checksum, a cipher or a compressor that loops over bits. */
-  private static final int UNITS_PER_ACCESSED_BYTE = 128;
+  private static final int COST_PER_BYTE = 128;
 
   /** An endless loop of writes must end before it fills the heap. */
   private static final long MAX_GROWTH_BYTES = 256 << 20;
 
-  /** A budget with more events was spent on them, and not on the bytes of its files. */
-  private static final int MAX_SCAN_EVENT_COUNT = 50_000;
+  /** So must one of messages. */
+  private static final long MAX_EVENT_COUNT = 2_000_000;
 
   private final RunContext context;
-  private final long extraIterations;
+  private final long dataBytes;
+  private @Nullable LoopTrial trial;
   private int grantCount;
   private long eventCount;
   private long initialDiskBytes;
-  private long eventCountAtGrant;
-  private long accessedBytes;
-  private long earnedGrantCount;
 
   LoopBudget(RunContext context) {
     this.context = context;
-    // One task may pass twice over a snapshot and the whole log, byte by byte.
-    extraIterations =
-        2
-            * (context.getSetting(ClusterSettings.SNAPSHOT_BYTES)
-                + 2 * context.scenario().countSizedBytes()
-                + context.scenario().countOperations()
-                    * (ENTRY_OVERHEAD_BYTES + context.getSetting(TrafficSettings.VALUE_BYTES)));
+    dataBytes =
+        context.getSetting(ClusterSettings.SNAPSHOT_BYTES)
+            + 2 * context.scenario().countSizedBytes()
+            + context.scenario().countOperations()
+                * (ENTRY_OVERHEAD_BYTES + context.getSetting(TrafficSettings.VALUE_BYTES));
   }
 
   /** Must follow the start of the task in the sandbox. */
   void startTask() {
-    context.sandbox().extendBudget(extraIterations);
+    // One task may pass twice over a snapshot and the whole log, byte by byte.
+    context.sandbox().extendBudget(2 * dataBytes);
+    trial = null;
     grantCount = 0;
     eventCount = 0;
-    eventCountAtGrant = 0;
-    accessedBytes = 0;
-    earnedGrantCount = 0;
-  }
-
-  void recordAccess(long byteCount) {
-    accessedBytes += byteCount;
-  }
-
-  void chargeLookup() {
-    eventCount++;
-    context.sandbox().chargeLookup();
   }
 
   void chargeEvent() {
@@ -72,20 +57,24 @@ final class LoopBudget {
   /** Returns whether the task, whose node's files take {@code diskBytes}, gets another budget. */
   boolean grantBudget(long diskBytes) {
     context.queue().countLoopGrant();
-    if (grantCount + earnedGrantCount == 0) {
+    if (++grantCount == 1) {
       initialDiskBytes = diskBytes;
     }
-    boolean computing = eventCount - eventCountAtGrant <= MAX_SCAN_EVENT_COUNT;
-    eventCountAtGrant = eventCount;
-    long earnedUnits =
-        UNITS_PER_ACCESSED_BYTE * Math.min(accessedBytes, PASSES_PER_FILE * diskBytes);
-    if (computing && earnedGrantCount < earnedUnits / Sandbox.BASE_BUDGET) {
-      earnedGrantCount++;
-    } else if (++grantCount == MAX_GRANT_COUNT && eventCount <= MAX_SCAN_EVENT_COUNT) {
-      // The two passes over the run's data may loop over bits, before any of it is in a file.
-      context.sandbox().extendBudget(PASSES_PER_FILE * diskBytes + Byte.SIZE * extraIterations);
+    boolean fillsHeap =
+        diskBytes - initialDiskBytes > MAX_GROWTH_BYTES + 2 * dataBytes
+            || eventCount > MAX_EVENT_COUNT + dataBytes / ENTRY_OVERHEAD_BYTES;
+    if (trial == null && (fillsHeap || grantCount == GRANTS_BEFORE_TRIAL)) {
+      long budget =
+          context.getSetting(EnvironmentSettings.LOOP_BUDGET)
+              + COST_PER_BYTE * (dataBytes + diskBytes);
+      trial = context.sandbox().startLoopTrial(budget);
     }
-    return grantCount <= MAX_GRANT_COUNT
-        && diskBytes - initialDiskBytes <= MAX_GROWTH_BYTES + extraIterations;
+    return trial == null
+        || (trial.addCost(Sandbox.BASE_BUDGET) == LoopTrial.Status.RUNNING && !fillsHeap);
+  }
+
+  /** Returns the trial of the running task, or null. */
+  @Nullable LoopTrial getTrial() {
+    return trial;
   }
 }

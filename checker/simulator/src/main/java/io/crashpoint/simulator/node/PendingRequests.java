@@ -17,6 +17,10 @@ public final class PendingRequests {
     outcome.handle((result, failure) -> namesById.remove(id));
   }
 
+  public boolean hasHadRequest() {
+    return requestCount > 0;
+  }
+
   /** Describes the oldest pending request as a problem; null if there is none. */
   public @Nullable String describeOldest() {
     return namesById.isEmpty()

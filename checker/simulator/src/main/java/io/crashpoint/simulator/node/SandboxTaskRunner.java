@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.loops.LoopTrial;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
@@ -17,18 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class SandboxTaskRunner implements Scheduler.TaskRunner {
   private static final Event TIMER_FIRED = new Event.TimerFired();
 
-  /**
-   * Tasks in a row without any event, after which a library that only reposts tasks counts as hung.
-   */
-  private static final int MAX_SILENT_TASK_COUNT = LoopBudget.MAX_GRANT_COUNT * 1_000_000;
-
   private final RunContext context;
   private final IncarnationHost host;
   private final Incarnation incarnation;
   private final LoopBudget loopBudget;
   private final RecentExceptions exceptions;
   private @Nullable Throwable runError;
-  private int silentTaskCount;
   private boolean alive = true;
 
   SandboxTaskRunner(RunContext context, IncarnationHost host, Incarnation incarnation) {
@@ -48,11 +43,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     } catch (Throwable exception) {
       reportException(Event.FailureKind.THREW, exception);
     } finally {
-      if (sandbox.isBudgetExceeded()
-          || (!incarnation.getScheduler().hasLibraryThreads()
-              && ++silentTaskCount > MAX_SILENT_TASK_COUNT)) {
-        endWithFailure(FailureClassifier.HANG);
-      }
+      endIfBudgetExceeded();
       SharedLocks.releaseAll(sandbox);
       sandbox.exitTask();
     }
@@ -73,10 +64,25 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
 
   @Override
   public void renewBudget() {
-    if (context.sandbox().isBudgetExceeded()) {
-      endWithFailure(FailureClassifier.HANG);
-    }
+    endIfBudgetExceeded();
     enterSandbox();
+  }
+
+  /** Only a loop that repeats its state, or a recursion, is a hang. Any other ends the run. */
+  private void endIfBudgetExceeded() {
+    if (!alive || !context.sandbox().isBudgetExceeded()) {
+      return;
+    }
+    LoopTrial trial = loopBudget.getTrial();
+    if (trial == null) {
+      endWithFailure(FailureClassifier.RECURSION);
+    } else if (trial.getStatus() == LoopTrial.Status.REPEATING) {
+      endWithFailure(FailureClassifier.describeEndlessLoop(trial.getLoopName()));
+    } else {
+      context.sandbox().getRunState().getSlowLoops().recordUndecidedTask(trial);
+      context.queue().haltRun();
+      alive = false;
+    }
   }
 
   @Override
@@ -138,6 +144,8 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       // It is thrown after the task, so that the library can neither catch nor wrap it.
       runError = Objects.requireNonNullElse(runError, exception);
       alive = false;
+    } else if (context.sandbox().isBudgetExceeded()) {
+      endIfBudgetExceeded();
     } else if (alive) {
       FailureClassifier.Failure failure =
           FailureClassifier.classifyException(kind, exception, context);
@@ -156,12 +164,9 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     }
   }
 
-  /**
-   * Charges an event, a message or a storage call, each of which shows that the node is not hung.
-   */
+  /** Charges an event, a message or a storage call. */
   void chargeEvent() {
     loopBudget.chargeEvent();
-    silentTaskCount = 0;
   }
 
   void markEnded() {

@@ -36,8 +36,6 @@ public final class RunStatistics {
   private final List<TraceValidator> validators = new ArrayList<>();
   private long eventCount;
   private long idleEventCount;
-  private long quietMessageCount;
-  private long quietChunkCount;
   private long crashCount;
   private long savedSnapshotCount;
   private long installCount;
@@ -62,8 +60,6 @@ public final class RunStatistics {
   void countEvent(TraceValidator validator, int node, int incarnation, Event event) {
     eventCount++;
     if (event instanceof Event.MessageSent sent) {
-      quietMessageCount++;
-      quietChunkCount += sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK ? 1 : 0;
       countMessage(sent.message());
       noteSituation(
           Situation.RESTARTED_NODE_SENDS_SNAPSHOT,
@@ -72,24 +68,13 @@ public final class RunStatistics {
       countMessage(received.message());
     } else if (event instanceof Event.TimerFired) {
       idleEventCount++;
-    } else if (event instanceof Event.StorageCalled
+    } else if (!(event instanceof Event.StorageCalled
         || event instanceof Event.EntryAppended
         || event instanceof Event.Applied
         || event instanceof Event.Committed
-        || event instanceof Event.LogDurable) {
-      quietMessageCount = 0;
-      quietChunkCount = event instanceof Event.Applied ? 0 : quietChunkCount;
-    } else {
+        || event instanceof Event.LogDurable)) {
       countRareEvent(validator, node, incarnation, event);
     }
-  }
-
-  /**
-   * Returns the messages sent since any node last changed its disk, log or state machine; or, if
-   * they are more, the snapshot chunks since any node last applied a command.
-   */
-  public long getQuietMessageCount() {
-    return Math.max(quietMessageCount, quietChunkCount);
   }
 
   private void countMessage(Message message) {

@@ -17,7 +17,7 @@ public final class ProgressTracker {
   /** For each node and stage, the highest index of a command that has reached it. */
   private final long[] indexes;
 
-  ProgressTracker(int nodeCount) {
+  public ProgressTracker(int nodeCount) {
     indexes = new long[nodeCount * STAGE_COUNT];
   }
 
@@ -51,6 +51,12 @@ public final class ProgressTracker {
       sum += Math.min(index, maxIndex);
     }
     return sum;
+  }
+
+  /** Returns the highest index of a command that has reached any stage on {@code node}. */
+  public long getHighestIndex(int node) {
+    return Arrays.stream(indexes, node * STAGE_COUNT, (node + 1) * STAGE_COUNT)
+        .reduce(0, Math::max);
   }
 
   private boolean raiseIndex(int node, int stage, long index) {

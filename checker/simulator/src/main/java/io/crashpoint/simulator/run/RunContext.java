@@ -2,6 +2,7 @@ package io.crashpoint.simulator.run;
 
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.loops.SlowLoops;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.generation.CommonTarget;
 import io.crashpoint.scenario.setting.ClusterSettings;
@@ -14,6 +15,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /**
  * What all incarnations of one run, or of one probe, share.
@@ -85,6 +87,20 @@ public record RunContext(
     }
   }
 
+  /**
+   * Returns whether {@code attempt} at some progress succeeds. If it fails while loops are slowed
+   * down, it is repeated with them at processor speed.
+   */
+  public boolean confirmAttempt(BooleanSupplier attempt) {
+    SlowLoops loops = sandbox.getRunState().getSlowLoops();
+    long slowSliceCount = loops.getSlowSliceCount();
+    return attempt.getAsBoolean()
+        || (loops.getSlowSliceCount() > slowSliceCount
+            && !shortTimeouts
+            && loops.startConfirmation(getSetting(EnvironmentSettings.LOOP_BUDGET))
+            && attempt.getAsBoolean());
+  }
+
   public ClaimLevel getClaimLevel() {
     return target.getTarget().getProtocolProfile().claimLevel();
   }
@@ -104,6 +120,11 @@ public record RunContext(
   /** Returns the most messages that carry a snapshot's padded size from any node. */
   public long countSnapshotChunks() {
     return getSetting(ClusterSettings.SNAPSHOT_BYTES) / startedSteps.getSmallestChunkBytes() + 1;
+  }
+
+  /** Like {@link #countSnapshotChunks}, with the keys and values. */
+  public long countStateChunks() {
+    return countSnapshotChunks() + getValueBytes() / startedSteps.getSmallestChunkBytes();
   }
 
   /** Returns {@code count} election timeouts in microseconds. */

@@ -27,6 +27,7 @@ final class ScriptMonitor {
   private final Script script;
   private boolean retrying;
   private boolean retriesExhausted;
+  private @Nullable String lastCause;
   private @Nullable String firstIncompleteStep;
 
   ScriptMonitor(RunContext context, ConsensusGroup group) {
@@ -57,10 +58,22 @@ final class ScriptMonitor {
    * uses up its attempts, which bounds the cost of a script that cannot go on.
    */
   @Nullable String runAttempts(Attempt attempt) {
+    if (!retrying || retriesExhausted) {
+      return attempt.run();
+    }
+    retriesExhausted =
+        !context.confirmAttempt(
+            () -> {
+              lastCause = retryAttempt(attempt);
+              return lastCause == null;
+            });
+    return lastCause;
+  }
+
+  private @Nullable String retryAttempt(Attempt attempt) {
     String cause = attempt.run();
-    for (int count = 1; cause != null && retrying && !retriesExhausted; count++) {
+    for (int count = 1; cause != null; count++) {
       if (count == MAX_ATTEMPT_COUNT || context.queue().isHalted()) {
-        retriesExhausted = true;
         return cause + ", after " + count + " attempts";
       }
       context.queue().advanceTime(context.getElectionTimeouts(RETRY_DELAY_ELECTION_TIMEOUTS));

@@ -142,7 +142,7 @@ final class VoterChangeSteps {
 
   private @Nullable String attemptChange(long voters, ChangeStage stage, long previousVoters) {
     if (stage == ChangeStage.REQUESTED) {
-      requestChange(voters);
+      group.getMembershipRequests().changeVoters(voters);
       return group.getLeader() == null ? LeaderSteps.NO_LEADER : null;
     }
     boolean appendOnly = stage == ChangeStage.FIRST_APPENDED;
@@ -152,18 +152,20 @@ final class VoterChangeSteps {
                 || (appendOnly && hasLeaderOtherVoters(previousVoters))
                 || (stage == ChangeStage.FIRST_COMMITTED
                     && group.getSavedVoters() != previousVoters);
-    IdleVoterChangeCheck idleCheck = new IdleVoterChangeCheck(context, group, clients, recorder);
+    IdleVoterChangeCheck idleCheck =
+        new IdleVoterChangeCheck(context, group, clients, recorder, voters);
     context
         .queue()
         .repeatUntil(
-            () -> requestChange(voters),
+            () -> group.getMembershipRequests().changeVoters(voters),
             context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
             () -> reached.getAsBoolean() || (appendOnly && group.getLeader() == null),
             appendOnly
                 ? context.getElectionTimeouts(1)
                 : context.getElectionTimeouts(8) + context.getSnapshotTimeMicros());
     if (!appendOnly) {
-      idleCheck.requireCompletion(reached, () -> requestChange(voters));
+      idleCheck.requireCompletion(
+          reached, () -> group.getMembershipRequests().changeVoters(voters));
     }
     if (reached.getAsBoolean()) {
       return null;
@@ -171,13 +173,6 @@ final class VoterChangeSteps {
     return "the saved configuration was still "
         + validator.getSavedConfiguration()
         + (group.getLeader() == null ? " and " + LeaderSteps.NO_LEADER : "");
-  }
-
-  private void requestChange(long voters) {
-    ClusterNode leader = group.getLeader();
-    if (leader != null) {
-      group.getMembershipRequests().changeVoters(leader, voters);
-    }
   }
 
   private boolean hasLeaderOtherVoters(long voters) {

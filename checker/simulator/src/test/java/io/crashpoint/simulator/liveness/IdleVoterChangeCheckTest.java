@@ -29,16 +29,28 @@ class IdleVoterChangeCheckTest {
     Message message = new Message(kind, 1, 0, 0, false);
     FakeTarget target =
         new FakeTarget(
-            environment -> sendPeriodically(environment, message), Capability.STEADY_STATE);
+            environment -> sendPeriodically(environment, 0, message), Capability.STEADY_STATE);
 
     assertThat(runVoterChange("{write: 1}", target).failureSite())
         .isEqualTo("the requested voter change did not commit in an idle cluster");
   }
 
-  private static void sendPeriodically(NodeEnvironment environment, Message message) {
+  @Test
+  void changeIsNotRequiredWhileANewVoterFailsToCatchUp() {
+    Message chunk = new Message(Message.Kind.OTHER, 1, 0, 0, false);
+    FakeTarget target =
+        new FakeTarget(
+            environment -> sendPeriodically(environment, 1, chunk), Capability.STEADY_STATE);
+
+    assertThat(runVoterChange("{write: 1}", target).violation()).isNull();
+  }
+
+  private static void sendPeriodically(NodeEnvironment environment, int receiver, Message message) {
     if (environment.getNodeId() == 0) {
-      environment.sendMessage(1, "", message);
-      environment.getProtocolExecutor().schedule(() -> sendPeriodically(environment, message), 50);
+      environment.sendMessage(receiver, "", message);
+      environment
+          .getProtocolExecutor()
+          .schedule(() -> sendPeriodically(environment, receiver, message), 50);
     }
   }
 

@@ -54,7 +54,7 @@ class LivenessCheckTest {
             });
 
     assertThat(outcome.failureSite()).startsWith("the cluster saved no write");
-    assertThat(outcome.violation().message()).contains(LivenessCheck.LIVELOCK_DETAIL);
+    assertThat(outcome.violation().message()).contains(ProgressWait.LIVELOCK_DETAIL);
     // One budget ends the first step, and 11 confirm the livelock.
     assertThat(outcome.statistics().getWork()).isBetween(48_000_000L, 52_000_000L);
   }

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Message;
 import java.util.ArrayList;
@@ -144,7 +145,7 @@ class NetworkTest {
 
   private void createNetwork(String yaml) {
     context = FakeRuns.createContext(yaml);
-    network = new Network(context, packet -> deliveredIds.add(packet.id()));
+    network = new Network(context, new ProgressTracker(2), packet -> deliveredIds.add(packet.id()));
   }
 
   private void sendPackets(int count, Message.Kind kind, long index) {
@@ -152,8 +153,7 @@ class NetworkTest {
     for (int sent = 0; sent < count; sent++) {
       network.sendPacket(
           new Packet(network.createMessageId(), 0, 0, 1, "", message),
-          context.queue().getNowMicros(),
-          0);
+          context.queue().getNowMicros());
     }
   }
 

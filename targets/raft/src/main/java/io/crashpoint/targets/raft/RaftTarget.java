@@ -143,6 +143,16 @@ public final class RaftTarget implements Target {
         Integer.MAX_VALUE);
   }
 
+  /** The compiler would copy the constant, and the build under test may have another. */
+  @Override
+  public int getAcceptedCommandBytes() {
+    try {
+      return LogEntry.class.getField("MAX_COMMAND_BYTES").getInt(null);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("the library has no LogEntry.MAX_COMMAND_BYTES", exception);
+    }
+  }
+
   @Override
   public Map<String, String> getLoadSettings() {
     return Map.of("catch_up_election_timeouts", "10000");

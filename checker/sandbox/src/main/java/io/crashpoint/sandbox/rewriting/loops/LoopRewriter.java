@@ -1,11 +1,12 @@
-package io.crashpoint.sandbox.rewriting;
+package io.crashpoint.sandbox.rewriting.loops;
 
-import io.crashpoint.sandbox.classes.LoopShapes;
 import io.crashpoint.sandbox.concurrent.SimulatedThread;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.Loops;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
@@ -22,12 +23,25 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Gives each method with a loop a local counter, and calls {@link Loops} at every back edge. */
-final class LoopRewriter extends ClassVisitor {
+public final class LoopRewriter extends ClassVisitor {
   private static final int CALL_COST = 2;
   private static final int MAX_ITERATION_COST = 32;
 
-  LoopRewriter(ClassVisitor next) {
+  private final String simpleName;
+  private final Set<String> largeMethods;
+  private String sourceFile = "";
+
+  /** The methods whose names are in {@code largeMethods} get no {@link LoopHeaders}. */
+  public LoopRewriter(ClassVisitor next, String className, Set<String> largeMethods) {
     super(Opcodes.ASM9, next);
+    simpleName = className.substring(className.lastIndexOf('.') + 1);
+    this.largeMethods = largeMethods;
+  }
+
+  @Override
+  public void visitSource(@Nullable String source, @Nullable String debug) {
+    sourceFile = Objects.requireNonNullElse(source, "");
+    super.visitSource(source, debug);
   }
 
   @Override
@@ -47,7 +61,7 @@ final class LoopRewriter extends ClassVisitor {
     };
   }
 
-  private static void insertCounter(MethodNode method) {
+  private void insertCounter(MethodNode method) {
     InsnList instructions = method.instructions;
     List<JumpInsnNode> backEdges = new ArrayList<>();
     for (AbstractInsnNode instruction : instructions) {
@@ -81,6 +95,13 @@ final class LoopRewriter extends ClassVisitor {
           new MethodInsnNode(
               Opcodes.INVOKESTATIC, Type.getInternalName(Loops.class), "countIteration", "(IIZ)I"));
       instructions.insertBefore(jump, new VarInsnNode(Opcodes.ISTORE, counterSlot));
+    }
+    if (!largeMethods.contains(method.name)) {
+      String nameFormat = simpleName + "." + method.name + "(" + sourceFile + ":%d)";
+      backEdges.stream()
+          .map(jump -> jump.label)
+          .distinct()
+          .forEach(header -> LoopHeaders.insertSample(method, header, counterSlot, nameFormat));
     }
     instructions.insert(new VarInsnNode(Opcodes.ISTORE, counterSlot));
     instructions.insert(new InsnNode(Opcodes.ICONST_0));

@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.classes;
+package io.crashpoint.sandbox.rewriting.loops;
 
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +12,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Tells a loop that works through data from one that may wait for another thread. */
-public final class LoopShapes {
+final class LoopShapes {
   /** Matches {@code owner.name} of the calls that consume an element of their receiver. */
   private static final Pattern CURSOR_CALLS =
       Pattern.compile(
@@ -30,7 +30,7 @@ public final class LoopShapes {
    *
    * @param backEdges all back edges in {@code instructions}
    */
-  public static boolean isAdvancing(
+  static boolean isAdvancing(
       JumpInsnNode backEdge, List<JumpInsnNode> backEdges, InsnList instructions) {
     // The body is read backward. A slot is carried if its first access is a load, and a store
     // follows.

@@ -1,0 +1,182 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.sandbox.loops.SlowLoops;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.run.WorkBudget;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The wait of every progress check. It alone decides whether a lack of progress is a stall, and so
+ * accounts for each limit of the simulation:
+ *
+ * <ul>
+ *   <li>The timeout starts again while nodes work off the commands that existed at the start.
+ *   <li>A livelock ends the wait once it has exhausted every extension of the {@link WorkBudget}.
+ *   <li>Links start unsaturated. A bandwidth that is too low leaves the wait undecided.
+ *   <li>If {@link SlowLoops} may explain the delay, the wait is repeated at processor speed.
+ * </ul>
+ */
+final class ProgressWait {
+  static final String LIVELOCK_DETAIL =
+      " before a livelock without faults exhausted the run's work budget";
+
+  private final RunContext context;
+  private final EventQueue queue;
+  private final ConsensusGroup group;
+  private final Cluster cluster;
+  private final WorkBudget budget;
+  private final LivenessBounds bounds;
+  private Nodes healthyNodes = Nodes.ALL;
+  private long startMicros;
+  private boolean livelocked;
+
+  ProgressWait(RunContext context, ConsensusGroup group, WorkBudget budget) {
+    this.context = context;
+    this.group = group;
+    this.budget = budget;
+    queue = context.queue();
+    cluster = group.getCluster();
+    bounds = new LivenessBounds(context, group.getValidator());
+    startMicros = queue.getNowMicros();
+  }
+
+  LivenessBounds getBounds() {
+    return bounds;
+  }
+
+  /** Only {@code nodes} are restarted during later waits. */
+  void setHealthyNodes(Nodes nodes) {
+    healthyNodes = nodes;
+  }
+
+  /** Judges one {@link #tryUntil}, with the bound for what the run has done so far. */
+  WaitResult waitUntil(BooleanSupplier condition, Runnable action) {
+    return waitUntil(condition, action, bounds.getBoundMicros());
+  }
+
+  WaitResult waitUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+    return judgeAttempt(() -> tryUntil(condition, action, timeoutMicros), timeoutMicros);
+  }
+
+  /**
+   * Runs {@code attempt}, which returns whether the cluster progressed, once or twice.
+   *
+   * @param timeoutMicros the time that the attempt allows, for the description of a stall
+   */
+  WaitResult judgeAttempt(BooleanSupplier attempt, long timeoutMicros) {
+    SlowLoops loops = context.sandbox().getRunState().getSlowLoops();
+    if (context.confirmAttempt(attempt)) {
+      return WaitResult.COMPLETED;
+    }
+    long windowStartMicros = (startMicros + queue.getNowMicros()) / 2;
+    String doubt =
+        cluster.getNetwork().hasSlowTransmissionSince(windowStartMicros)
+            ? describeLowBandwidth()
+            : loops.describeUndecidedLoop();
+    if (doubt != null) {
+      return new WaitResult(WaitResult.Status.UNDECIDED, ", but " + doubt, windowStartMicros);
+    }
+    String detail =
+        livelocked
+            ? LIVELOCK_DETAIL
+            : " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
+    String loop = loops.getRepeatingLoop();
+    return new WaitResult(
+        WaitResult.Status.STALLED,
+        loop == null ? detail : detail + "; a loop in " + loop + " repeats its state",
+        windowStartMicros);
+  }
+
+  private String describeLowBandwidth() {
+    return "one message takes a heartbeat interval or more at a network.bandwidth of %s; raise the bandwidth, or lower snapshot.chunk_bytes and traffic.value_bytes"
+        .formatted(
+            EnvironmentSettings.BANDWIDTH
+                .getType()
+                .format(context.getSetting(EnvironmentSettings.BANDWIDTH)));
+  }
+
+  /**
+   * Restarts nodes that are down and runs {@code action}, each heartbeat interval, until {@code
+   * condition} holds. A result of false is no verdict.
+   */
+  boolean tryUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+    refillBudget();
+    if (condition.getAsBoolean()) {
+      return true;
+    }
+    startMicros = queue.getNowMicros();
+    cluster.getNetwork().renewLinkCredits();
+    Backlog backlog =
+        new Backlog(
+            context,
+            budget.getProgress(),
+            bounds.getLastIndex(group.resolveNodes(Nodes.ALL)),
+            timeoutMicros / 3);
+    Runnable poll =
+        () -> {
+          group.selectNodes(healthyNodes).forEach(ClusterNode::start);
+          backlog.sampleProgress();
+          action.run();
+        };
+    do {
+      long deadlineMicros = queue.getNowMicros() + timeoutMicros;
+      boolean blocked;
+      do {
+        blocked = isAnyNodeBlocked();
+        queue.repeatUntil(
+            poll,
+            context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
+            condition,
+            deadlineMicros - queue.getNowMicros());
+      } while (resumeAfterExhaustion(blocked));
+    } while (!condition.getAsBoolean()
+        && !livelocked
+        && !queue.isHalted()
+        && backlog.isShrinking());
+    return condition.getAsBoolean();
+  }
+
+  /**
+   * Resumes the run, and returns whether it had exhausted a budget without confirming a livelock.
+   *
+   * @param faultActive whether a fault was active during that budget, which then does not count
+   */
+  private boolean resumeAfterExhaustion(boolean faultActive) {
+    return (!faultActive && budget.extendBudget()) || (refillBudget() && faultActive);
+  }
+
+  /** Returns whether a livelock had exhausted the budget. */
+  private boolean refillBudget() {
+    livelocked = queue.isWorkLimitExceeded();
+    budget.refillBudget();
+    return livelocked;
+  }
+
+  /** Returns whether a slow call, a pause or a disk stall that began earlier still lasts. */
+  boolean isAnyNodeBlocked() {
+    long nowMicros = queue.getNowMicros();
+    return cluster.getSlowCallEndMicros() > nowMicros
+        || group.selectNodes(healthyNodes).stream()
+            .map(ClusterNode::findIncarnation)
+            .anyMatch(
+                incarnation ->
+                    incarnation != null
+                        && incarnation.getScheduler().getStallEndMicros() > nowMicros);
+  }
+
+  /**
+   * A check that isolates nodes needs all others, so it first waits for the end of their stalls.
+   */
+  void waitForUnblockedNodes() {
+    if (isAnyNodeBlocked()) {
+      tryUntil(() -> !isAnyNodeBlocked(), () -> {}, bounds.getBoundMicros());
+    }
+  }
+}

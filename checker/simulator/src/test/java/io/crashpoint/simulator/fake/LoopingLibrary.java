@@ -1,0 +1,161 @@
+package io.crashpoint.simulator.fake;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+
+/** Programs with long loops. Each takes the node's data directory. */
+public final class LoopingLibrary {
+  private static final ThreadLocal<long[]> THREAD_COUNT = new ThreadLocal<>();
+  private static long staticCount;
+  private static volatile boolean ready;
+
+  private LoopingLibrary() {}
+
+  public static void awaitFlag(Path directory) {
+    while (!ready) {}
+  }
+
+  public static void pollInTurn(Path directory) {
+    List<String> peers = List.of("A", "B", "C", "D", "E");
+    for (int index = 0; !peers.get(index).isEmpty(); index = (index + 1) % peers.size()) {}
+  }
+
+  public static void repeatFiniteLoops(Path directory) {
+    while (!ready) {
+      StringBuilder text = new StringBuilder();
+      for (double weight = 0; weight < 300; weight++) {
+        text.append('x');
+      }
+      sumNumbers(1_000);
+    }
+  }
+
+  public static void rewriteSameBytes(Path directory) throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(
+            directory.resolve("marker"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+      while (!ready) {
+        channel.write(ByteBuffer.allocate(1), 0);
+      }
+    }
+  }
+
+  public static void countInLocal(Path directory) {
+    for (long count = 0; !ready; count++) {}
+  }
+
+  public static void countInStaticField(Path directory) {
+    while (increaseStaticCount()) {}
+  }
+
+  private static boolean increaseStaticCount() {
+    return ++staticCount > 0;
+  }
+
+  public static void countInThreadLocal(Path directory) {
+    THREAD_COUNT.set(new long[1]);
+    while (++THREAD_COUNT.get()[0] > 0) {}
+  }
+
+  public static void countInJdk(Path directory) {
+    PrimitiveIterator.OfLong counts = LongStream.range(1, Long.MAX_VALUE).iterator();
+    while (counts.nextLong() > 0) {}
+  }
+
+  /** Each invocation of the inner loop has the same states. */
+  public static void countAroundEqualLoops(Path directory) {
+    for (long count = 0; !ready; count++) {
+      sumNumbers(1_000);
+    }
+  }
+
+  public static void appendForever(Path directory) throws IOException {
+    while (!ready) {
+      Files.write(
+          directory.resolve("segment"),
+          new byte[1 << 20],
+          StandardOpenOption.CREATE,
+          StandardOpenOption.APPEND);
+      sumNumbers(100_000);
+    }
+  }
+
+  public static void sumManyNumbers(Path directory) {
+    sumNumbers(600_000_000);
+  }
+
+  private static long sumNumbers(long count) {
+    long sum = 0;
+    for (long number = 0; number < count; number++) {
+      sum += number;
+    }
+    return sum;
+  }
+
+  public static void advanceInSynchronizingCallee(Path directory) {
+    int[] remainingCount = {5_000_000};
+    BooleanSupplier cursor =
+        () -> {
+          synchronized (remainingCount) {
+            return remainingCount[0]-- > 0;
+          }
+        };
+    while (cursor.getAsBoolean()) {}
+  }
+
+  /** Fails if a wait of 1 s is polled at a processor's speed. */
+  public static void awaitMapValue(Path directory) {
+    Map<String, String> status = new ConcurrentHashMap<>(Map.of("loader", "loading"));
+    new Thread(
+            () -> {
+              LockSupport.parkNanos(1_000_000_000);
+              status.put("loader", "ready");
+            })
+        .start();
+    PrimitiveIterator.OfLong polls = LongStream.range(0, Long.MAX_VALUE).iterator();
+    while (!status.get("loader").startsWith("ready")) {
+      if (polls.nextLong() == 10_000_000) {
+        throw new IllegalStateException("excessive poll count");
+      }
+    }
+  }
+
+  /**
+   * Looks as if it advanced, since it reassigns a variable. Fails if it gets a processor for 1 s.
+   */
+  public static void carryValueWhileWaiting(Path directory) {
+    new Thread(
+            () -> {
+              LockSupport.parkNanos(1_000_000_000);
+              ready = true;
+            })
+        .start();
+    ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
+    AtomicLong polls = new AtomicLong();
+    while (!ready) {
+      polls = pollUnderLock(lock, polls);
+    }
+  }
+
+  private static AtomicLong pollUnderLock(ReentrantReadWriteLock lock, AtomicLong polls) {
+    lock.readLock().lock();
+    lock.readLock().unlock();
+    if (polls.incrementAndGet() == 20_000_000) {
+      throw new IllegalStateException("excessive poll count");
+    }
+    return polls;
+  }
+}

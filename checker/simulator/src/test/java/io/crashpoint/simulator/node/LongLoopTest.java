@@ -1,0 +1,128 @@
+package io.crashpoint.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.fake.FakeTarget;
+import io.crashpoint.simulator.fake.LoopingLibrary;
+import io.crashpoint.simulator.recording.RunListener;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each program runs in the only voter's first task, and so blocks all progress until it ends. */
+class LongLoopTest {
+  private static final String SMALL_BUDGET = "threads: {loop_budget: 100000000}\n";
+
+  @ParameterizedTest
+  @CsvSource({
+    "none, awaitFlag",
+    "executors, awaitFlag",
+    "none, pollInTurn",
+    "none, repeatFiniteLoops",
+    "simulated, rewriteSameBytes"
+  })
+  void taskThatRepeatsItsStateIsHung(String mode, String program) {
+    RunOutcome outcome = runProgram(mode, program, "");
+
+    assertThat(outcome.violation().rule()).isEqualTo(Rule.NODE_HUNG);
+    assertThat(outcome.failureSite()).isEqualTo("endless loop in LoopingLibrary." + program);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"awaitFlag", "pollInTurn"})
+  void threadThatRepeatsItsStateIsAStall(String program) {
+    RunOutcome outcome = runProgram("simulated", program, "");
+
+    assertThat(outcome.violation().rule()).isEqualTo(Rule.NO_PROGRESS);
+    assertThat(outcome.violation().message())
+        .containsPattern("a loop in LoopingLibrary." + program + ".* repeats its state");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "none, countInLocal",
+    "none, countInJdk",
+    "none, countAroundEqualLoops",
+    "executors, countInStaticField",
+    "simulated, countInThreadLocal",
+    "simulated, countInJdk"
+  })
+  void loopWhoseStateChangesIsInconclusive(String mode, String program) {
+    RunOutcome outcome = runProgram(mode, program, SMALL_BUDGET);
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("LoopingLibrary." + program, "threads.loop_budget");
+  }
+
+  @Test
+  void endlessWritesEndAtABoundedSize() {
+    RunOutcome outcome = runProgram("none", "appendForever", "");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    // Files.write makes 128 calls for each MiB.
+    assertThat(outcome.statistics().getEventCount()).isLessThan(400 * 128);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "none, sumManyNumbers",
+    "simulated, advanceInSynchronizingCallee",
+    "simulated, awaitMapValue",
+    "simulated, carryValueWhileWaiting"
+  })
+  void loopThatEndsPasses(String mode, String program) {
+    RunOutcome outcome = runProgram(mode, program, "");
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void scriptedStepOutlastsALoopThatEnds() {
+    RunOutcome outcome =
+        runScript("simulated", "advanceInSynchronizingCallee", "steps: [{write: 5}]");
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void budgetIsASettingAndGrowsWithTheData() {
+    assertThat(runProgram("none", "sumManyNumbers", SMALL_BUDGET).verdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(
+            runProgram("none", "sumManyNumbers", SMALL_BUDGET + "traffic: {value_bytes: 1MB}\n")
+                .verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  private static RunOutcome runProgram(String mode, String program, String settings) {
+    return runScript(mode, program, settings + "steps: [settle, {write: 5}]");
+  }
+
+  private static RunOutcome runScript(String mode, String program, String yaml) {
+    LoadedTarget target = FakeRuns.loadTarget("threads=" + mode, List.of(LoopingLibrary.class));
+    FakeTarget adapter =
+        new FakeTarget(
+            environment -> {
+              try {
+                target
+                    .getClassLoader()
+                    .loadClass(LoopingLibrary.class.getName())
+                    .getMethod(program, Path.class)
+                    .invoke(null, environment.getDataDirectory());
+              } catch (ReflectiveOperationException exception) {
+                throw new IllegalStateException(exception);
+              }
+            });
+    return Simulation.runScenario(
+        target.withTarget(adapter), FakeRuns.createScenario(yaml), RunListener.NONE);
+  }
+}

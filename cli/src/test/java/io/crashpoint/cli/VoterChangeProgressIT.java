@@ -1,0 +1,62 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.model.Verdict;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/** A new voter must be promoted after its catch-up, and not before. */
+class VoterChangeProgressIT {
+  @Test
+  void reportsPromotionBeforeCatchUp() {
+    String script =
+        """
+        steps: [{elect: A}, {write: 3}, {isolate: C}, {isolate: D},
+          {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}, {settle_majority: [C, D]}]
+        """;
+    Path mutant = Launcher.buildMutant("reported-5/voter-promoted-before-catch-up");
+
+    assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(ScriptRuns.runScript(script, mutant).failureSite())
+        .isEqualTo("the leader made a node a voter before it had caught up");
+  }
+
+  @Test
+  void acceptsPromotionAtTheCommitIndexOfTheRequest() {
+    String script =
+        """
+        steps: [{elect: A}, {write: 3}, {write: {count: 200, wait: false}}, {change_voters: [A, B, C, D]}]
+        """;
+    Path library = Launcher.buildMutant("legal/voter-promoted-at-commit-index");
+
+    assertThat(ScriptRuns.runScript(script, library).verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void reportsPromotionThatWaitsForAWrite() {
+    String script =
+        """
+        library: {retained_entries: 0, segment_bytes: 128},
+        steps: [{elect: A}, {write: 5}, {change_learners: D}, {catch_up: all}, {wait: 1s}, {isolate: D},
+          {write: 20}, {snapshot: A}, {heal: D}, {catch_up: D}, {change_voters: [A, B, C, D]}]
+        """;
+    Path mutant = Launcher.buildMutant("kinds/promotion-not-evaluated-after-install");
+
+    assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(ScriptRuns.runScript(script, mutant).failureSite())
+        .isEqualTo("the requested voter change did not commit in an idle cluster");
+  }
+
+  @Test
+  void acceptsLibraryThatAbandonsEverySlowCatchUp() {
+    String script =
+        """
+        snapshot: {bytes: 2MB, chunk_bytes: 4KiB}, network: {delay: 8ms},
+        library: {catch_up_election_timeouts: 3, pipeline_depth: 1, retained_entries: 0, segment_bytes: 128},
+        steps: [{elect: A}, {write: 20}, {snapshot: all}, {change_voters: {to: [A, B, C, D], optional: true}}]
+        """;
+
+    assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
+  }
+}
