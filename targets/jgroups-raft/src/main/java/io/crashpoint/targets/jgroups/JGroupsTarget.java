@@ -49,7 +49,8 @@ public final class JGroupsTarget implements Target {
             Capability.PROGRESS_WITH_MAJORITY,
             Capability.STEADY_STATE,
             Capability.STALE_MESSAGES,
-            Capability.CLOSES_DELETED_FILES);
+            Capability.CLOSES_DELETED_FILES,
+            Capability.STOP_ENDS_WORK);
     if (LibraryRelease.hasMethod(RAFT.class, "getAsync")) {
       capabilities.add(Capability.LINEARIZABLE_READS);
     }
