@@ -1,8 +1,8 @@
 # A voter change that drops a learner passes
 
-- State: open
+- State: fixed
 - Found by: [a blind score](../fifth-blind-score.md)
-- Test: `MissedBugsIT.reportsTriggeredMutant`
+- Test: `DeclaredPromisesIT.reportsOnlyTheMutant`
 
 ## Symptom
 
@@ -15,9 +15,5 @@ configuration, so it does not wait for the dropped learner.
 
 ## Fix
 
-None; the test is expected to fail. A script that ends with `catch_up` of the learner is only inconclusive.
-
-A rule needs a new capability. `TargetNode.changeVoters` promises nothing about learners, and a correct adapter may replace the
-whole configuration from an older view, as that of Ratis does.
-
-For the bundled library, the mutant fails `ClusterTest.voterRemovalKeepsLearners`, which `mutants/verify` checks.
+The rule `unrequested-removal`, for a target that declares `KEEPS_MEMBERS`: the bundled library and MicroRaft. Ratis and SOFAJRaft
+replace the whole configuration with their caller's, so they promise nothing. See [declared promises](../declared-promises.md).

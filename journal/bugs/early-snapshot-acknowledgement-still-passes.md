@@ -1,8 +1,8 @@
 # A snapshot request that succeeds early passes while the log is intact
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `MissedBugsIT.reportsTriggeredMutant`
+- Test: `DeclaredPromisesIT.reportsOnlyTheMutant`
 
 ## Symptom
 
@@ -15,5 +15,5 @@ The adapter [reports the success](planted-bugs-survive.md) as `log_durable`, whi
 
 ## Fix
 
-None; the test is expected to fail. `snapshot_saved` needs the metadata of a snapshot, which does not exist at the early success.
-A fix needs a new claim in the trace format, that some snapshot covers an index.
+The claim `snapshot_acknowledged`, and the rule `acknowledged-snapshot-lost`: each later recovery on that disk has a snapshot through
+the acknowledged index. The adapter no longer reports the success as `log_durable`. See [declared promises](../declared-promises.md).

@@ -1,12 +1,12 @@
 # Further planted bugs pass the default campaign
 
-- State: open
+- State: fixed
 - Found by: [experiments with mutants](../missing-kinds.md#a-third-set)
-- Test: `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open
+- Test: `DeclaredPromisesIT.reportsOnlyTheMutant`; `GeneratedFaultsTest`, for the long stall
 
 ## Symptom
 
-Six planted bugs passed a default campaign of 110 seconds. Three still pass, two are found, and one is harmless.
+Six planted bugs passed a default campaign of 110 seconds. Five are now found, and one is harmless.
 
 Campaigns also [missed](../race-parts.md) `guards/catch-up-makes-old-disk-only-voter`, which fails a test of
 the library. 175 of 781 [mechanical mutants](../mutation-testing.md) survived release 0.1.0. Neither was repeated on release 0.4.0.
@@ -17,10 +17,8 @@ Each has its own, below. Only the first had a patch, so the others were written 
 
 ## Fix
 
-**A snapshot request is acknowledged early: found, unless [the log is intact](early-snapshot-acknowledgement-still-passes.md).** The adapter reported only that the request completes. Its success promises that the
-entries committed at the request are durable. The bundled library's adapter now reports that as `log_durable`, unless a snapshot's notice covers them.
-The default campaign gives `durable-entry-lost` after 20, 1 and 7 runs, with the seeds 11 to 13. The good library never caused the
-claim in 8,000 runs. The test is `MissedBugsIT.reportsSnapshotRequestThatSucceedsBeforeItsEntriesAreDurable`. The other adapters are unchanged.
+**A snapshot request is acknowledged early: found**, by [a rule of its own](early-snapshot-acknowledgement-still-passes.md). An earlier fix reported the
+success as `log_durable`, which found it after 20, 1 and 7 runs, but only where entries were lost too.
 
 **A failed listing is taken as empty: found.** The guess that it is harmless was wrong. With `StorageFiles.listFiles` returning an empty list
 after an exception, the unchanged campaign gave `cannot-restart` after 6,277 runs, with one seed.
@@ -28,16 +26,17 @@ after an exception, the unchanged campaign gave `cannot-restart` after 6,277 run
 **Damage to the last batch of an older segment is accepted: harmless.** Without that check in `HistoryRecovery`, the next segment's base index
 does not match, and recovery stops with another message. 8,782 runs passed.
 
-**A stop leaves files open: open.** The patch is `kinds/stop-leaves-files-open`, and fails `DirectoryLockTest`. An attempt reported each descriptor
+**A stop leaves files open: found.** The patch is `kinds/stop-leaves-files-open`, and fails `DirectoryLockTest`. An attempt reported each descriptor
 that is open after a clean stop as `resource-leak`. It found the mutant, but also rejected MicroRaft, jgroups-raft and SOFAJRaft at a plain stop.
-The process exits then, so `stopNode` does not promise closed files. The check needs a new capability, and was removed.
+The process exits then, so `stopNode` does not promise closed files. The check now waits for `STOP_CLOSES_FILES`.
 
-**A request makes a voter a learner: open.** It fails `ClusterTest.learnerReceivesCommandsAndCountsInNoQuorum`. In an attempt,
+**A request makes a voter a learner: found.** It fails `ClusterTest.learnerReceivesCommandsAndCountsInNoQuorum`. In an attempt,
 `change_learners` also called `addLearner` for a voter. A script still passed: a demotion through a joint configuration is safe, and `addLearner`
 need not refuse it. A campaign stalled in 8 of 1,000 runs, against none on the good library; those stalls were not investigated.
-The attempt was removed, because it changes the trace of every stored scenario with that step.
+The step now makes that request only for a target that declares `KEEPS_MEMBERS`, and `unrequested-removal` judges it.
+The patch is `kinds/learner-request-demotes-voter`.
 
-**A defect with over 1,024 held messages: open.** The patch is `kinds/held-message-overflow-sent`. The rules suffice: this script gives
+**A defect with over 1,024 held messages: found.** The patch is `kinds/held-message-overflow-sent`. The rules suffice: this script gives
 `acknowledged-before-durable`, and passes on the good library.
 
 ```yaml
@@ -47,3 +46,4 @@ steps: [{elect: A}, {write: 3}, {wait: 1s}, {stall_disk: {nodes: C, duration: 20
 ```
 
 The default campaign passed 7,843 runs. At its heartbeat interval, 1,024 responses to heartbeats need one write of the term to stall for 51 seconds.
+Generated runs now stall a disk for up to 1,536 heartbeat intervals. [Declared promises](../declared-promises.md) has the detection times.

@@ -1,8 +1,8 @@
 # A slow leak passes
 
-- State: open
+- State: fixed
 - Found by: a code review
-- Test: `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions`
+- Test: `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`
 
 ## Symptom
 
@@ -15,5 +15,8 @@ and a bounded accumulation give the same samples.
 
 ## Fix
 
-None; the test is expected to fail. An allowance of 8 caused [false alarms](../life-cycle.md). More repetitions would only move the
-limit. An exact rule needs a target to declare the bound of its leftovers.
+A target declares `getFileLimits`, which are exact: one surplus file or byte is a `resource-leak`, without any repetition.
+
+A limit remains for files that have no constant bound, such as log segments, and for those that a target does not declare. For any
+number of repetitions, a library that deletes its leftovers in a larger batch gives the same samples as one that leaks them.
+An allowance of 8 caused [false alarms](../life-cycle.md), so the fault cycle keeps its 48.

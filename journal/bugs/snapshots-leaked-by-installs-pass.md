@@ -1,8 +1,8 @@
 # Snapshot files that only installs leak pass
 
-- State: open
+- State: fixed
 - Found by: [a blind score](../fifth-blind-score.md)
-- Test: `MissedBugsIT.reportsTriggeredMutant`
+- Test: `DeclaredPromisesIT.reportsOnlyTheMutant`
 
 ## Symptom
 
@@ -15,7 +15,5 @@ A fault cycle makes each member take a snapshot before it counts files, and the 
 
 ## Fix
 
-None; the test is expected to fail. `LogRetention` bounds only the log, and a correct library may delete old snapshots only after
-one of its own. Judging files after an install therefore needs a new declaration by the target.
-
-For the bundled library, the mutant fails `ClusterTest.installDeletesOlderSnapshots`, which `mutants/verify` checks.
+A target declares `getFileLimits`, and `settle` compares each member's files with them. It requests no snapshot and writes nothing
+while it waits. See [declared promises](../declared-promises.md).
