@@ -48,7 +48,8 @@ class RareSubCaseTest {
         new Case(
             SubCase.REPLICATED_WITHOUT_ELECTION,
             Script::createCluster,
-            script -> script.sendMessage(B, C, new Message(Message.Kind.HEARTBEAT, 2, 0, 0, false))),
+            script ->
+                script.sendMessage(B, C, new Message(Message.Kind.HEARTBEAT, 2, 0, 0, false))),
         new Case(
             SubCase.CONFIGURATION_REPLACES_COMMAND,
             () ->

@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.generation;
 
 import static io.crashpoint.scenario.distribution.Distribution.Chance.HALF;
+import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
@@ -47,6 +48,11 @@ final class MajorityGenerator {
       steps.addStep(new Step.Elect(minority));
       steps.addWrites(3, true);
     }
+    if (!voterChanges.getSpares().isEmpty()
+        && steps.drawOption(RARELY, FaultSettings.LEARNER_CHANGES)) {
+      addFailureWithLearners(minority, voters.minus(minority));
+      return;
+    }
     addUnfinishedWork(random.drawNodes(voters.minus(minority), 1));
     addFailure(minority, voters.minus(minority));
     // A removed voter may be switched off.
@@ -61,6 +67,16 @@ final class MajorityGenerator {
     if (failedRequest && profile.isPermitted(FaultSettings.STEADY_STATE_PERCENT)) {
       steps.addStep(HALF, new Step.CheckSteadyState());
     }
+  }
+
+  /** Learners stay in contact with the minority, which must not take them for a quorum. */
+  private void addFailureWithLearners(Nodes minority, Nodes majority) {
+    Nodes learners = random.drawNodes(voterChanges.getSpares(), 1 + random.nextInt(2));
+    steps.addStep(new Step.ChangeLearners(learners, false));
+    steps.addStep(new Step.CatchUp(learners));
+    steps.addStep(new Step.Block(majority, minority));
+    steps.addStep(SOMETIMES, new Step.Block(minority, majority));
+    steps.addStep(new Step.SettleMajority(minority.plus(learners)));
   }
 
   /** The minority fails in whatever state the earlier steps have left. */

@@ -69,7 +69,8 @@ class GeneratedFaultsTest {
   @Test
   void startsACycleRightAfterDamage() {
     List<Scenario> scenarios =
-        listScenarios("{disk: {model: corrupt}, faults: {cycle_percent: 100}}", Capability.values());
+        listScenarios(
+            "{disk: {model: corrupt}, faults: {cycle_percent: 100}}", Capability.values());
 
     assertThat(streamSteps(scenarios, Step.class).map(Action::findAction))
         .containsSequence(Action.DAMAGE_DISK, Action.START_CYCLE);
