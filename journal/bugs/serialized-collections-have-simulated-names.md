@@ -25,3 +25,6 @@ enum keys differs between JVMs, so findings would stop replaying. Two ways to ge
 - `readClassDescriptor` also replaces the superclass of `LinkedHashMap`, which was then read as empty.
 
 Renaming in `writeClassDescriptor` would write `HashMap` twice, because each copy extends the real class.
+
+A jar of reader classes beside the exported disk was rejected by argument. A real JVM skips the data of a superclass that its own hierarchy lacks,
+so a library's subclass of `HashMap` would still be read as empty, whatever the class path holds.
