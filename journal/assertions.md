@@ -30,7 +30,7 @@ Each ran the default campaign with seed 501 on JDK 25, for 1,500 runs or three m
 | jgroups-raft 1.1.6 | 885 | `CommitTable.Entry.assertInvariant` | The library's, J35: the next index falls below the match index |
 | SOFAJRaft 1.4.1 | 1,324 | `AppendEntriesRequestProcessor.getOrCreatePeerRequestContext` | The library's, S31: a shutdown between two lookups of the node |
 | Kafka 4.4.0 | 1,500 | None | |
-| Ratis 3.3.1, seed 502 | 72 | None | Its library has assertions in one class. The campaign with seed 501 was stopped before its report |
+| Ratis 3.3.1, seeds 502 and 503 | 225 | None | Its library has assertions in one class. The campaign with seed 501 was stopped before its report |
 
 None came from the simulation or an adapter. None was reproduced outside the simulator.
 

@@ -33,7 +33,9 @@ The second loader costs CPU time once in each JVM. These are replays of three wr
 | `ratis` | 2.75, 2.43, 2.63 | 3.25, 3.28, 3.26 |
 | `kafka` | 2.86, 3.12, 3.04 | 3.86, 3.79, 3.72 |
 
-With an empty cache it took about 3 s more on Ratis. So only one generated run in 200 has the check, and most campaigns with `--fail-fast` end before it.
-Such a bug usually shows on every disk.
+With an empty cache it took about 3 s more on Ratis. So only one generated run in 200 has the check.
+
+A mutant of `raft` whose magic number is the hash code of an enum constant was found after 237, 43 and 100 runs, with seeds 71 to 73.
+With the check in every run, `raft` passed 4,600 runs. Three fault-free replays of each third-party target passed too, and none skipped it.
 
 Not covered: a hash code inside a message, a run with an upgrade, and a build that fails to load or escapes in the second loader. The node's log names the last.
