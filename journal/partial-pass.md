@@ -31,3 +31,9 @@ says what it hid.
 
 An unordered trace could earn `pass` through a witness: one order of its events that the complete rules accept. That needs a merge of the files
 by their messages, and would still not test reads against real time. It was not built.
+
+## Gap reasoning in the rules
+
+The rules read or wrote 13 fields of `GapState` at 22 places, such as `node.gap.expiredHorizon.term.number`. Each is now a named method, such as
+`mayHideElection(term)`, and `ArchitectureIT` keeps the fields out of `rules`. No verdict changed. The larger design, one three-valued interface
+for every fact, was not built: the rules still test `Model.complete`, and treat a null as unknown.

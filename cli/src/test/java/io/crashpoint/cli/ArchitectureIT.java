@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import io.crashpoint.scenario.step.Scenario;
 import java.io.IOException;
@@ -169,6 +170,17 @@ class ArchitectureIT {
         .should()
         .callMethod(Scenario.class, "steps")
         .because("a later step must change no earlier event; use RunContext.startedSteps")
+        .check(classes);
+  }
+
+  @Test
+  void rulesAskGapStateOnlyThroughItsMethods() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.crashpoint.model.rules", "io.crashpoint.model.outcome")
+        .should()
+        .accessFieldWhere(JavaFieldAccess.Predicates.target(owner(nameMatching(".*\\.GapState"))))
+        .because("a rule reads as a specification; the package partial reasons about gaps")
         .check(classes);
   }
 

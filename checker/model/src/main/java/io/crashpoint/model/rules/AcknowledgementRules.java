@@ -111,7 +111,7 @@ public final class AcknowledgementRules {
 
   private static void checkEarlierTerm(Model model, NodeState node, Message message) {
     if (message.index() > node.log.highestIndexInEarlierTerms
-        && message.term() >= node.gap.expiredHorizon.term.number) {
+        && !node.gap.mayHideOldAppend(message.term())) {
       model.rejectEvent(
           node,
           SubCase.ACKNOWLEDGED_IN_EARLIER_TERM,

@@ -29,7 +29,7 @@ public final class CommitRules {
     }
     Entry entry = node.log.findEntry(index);
     if (entry == null) {
-      if (node.log.tip != null && index > node.log.tip.index && !node.gap.seen) {
+      if (node.log.tip != null && index > node.log.tip.index && !node.gap.mayHideLogChange()) {
         model.rejectEvent(
             node,
             SubCase.COMMIT_BEYOND_LOG,
@@ -159,7 +159,7 @@ public final class CommitRules {
   private static void checkQuorum(Model model, NodeState node, Term term, Entry entry) {
     long holders = getHolders(node, Math.max(entry.index, term.firstIndex));
     Configuration configuration = findCommitConfiguration(model, node, holders);
-    if (entry.index <= node.gap.lastAffectedIndex) {
+    if (node.gap.mayHideQuorum(entry.index)) {
       return;
     } else if (configuration == null) {
       configuration =

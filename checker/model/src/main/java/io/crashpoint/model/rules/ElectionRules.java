@@ -69,7 +69,7 @@ public final class ElectionRules {
     node.raiseTerm(termNumber);
     node.leadership = term;
     term.clearFinalIndexes();
-    node.gap.uncommittedTerm = term;
+    node.gap.recordElection(term);
     Arrays.fill(node.matchIndexes, 0);
     Entry committed = model.history.getCommittedThrough(termNumber - 1);
     model.recordPrecondition(
@@ -119,7 +119,7 @@ public final class ElectionRules {
   /** Returns whether {@code votes}, with those of peers that gaps may hide, can be a majority. */
   private static boolean mayHaveMajority(
       NodeState node, Term term, Configuration configuration, long votes) {
-    long hiddenCount = term.number > node.gap.hiddenGrantTerm ? 0 : node.gap.hiddenGrantCount;
+    long hiddenCount = node.gap.countHiddenGrants(term.number);
     long possibleVoters = term.getPossibleVoters(node.id) & ~NodeSet.createSingleton(node.id);
     return Quorums.countMissingVoters(configuration, votes) <= hiddenCount
         && Quorums.isMajority(configuration, votes | possibleVoters);
@@ -208,9 +208,7 @@ public final class ElectionRules {
           "replicated in term " + term.number + ", which has no leader");
     }
     recordLeader(model, node, term);
-    boolean electionMayBeHidden =
-        node.gap.seen || term.number <= node.gap.expiredHorizon.term.number;
-    if (!model.complete && !electionMayBeHidden && node.sequence <= term.leaderSequence) {
+    if (!model.complete && !node.gap.mayHideElection(term.number) && node.sequence <= term.leaderSequence) {
       checkElection(model, node, term.number);
     }
   }

@@ -46,9 +46,9 @@ final class HiddenEntryRules {
         last.membership == null
             ? model.history.getNextConfigurations(last.index)
             : Set.of(known.configuration());
-    if (!node.gap.quorumUndecided
+    if (!node.gap.isQuorumUndecided()
         && successors.stream().noneMatch(next -> hasQuorumWithinOneChange(next, hasQuorum))) {
-      node.gap.quorumUndecided = true;
+      node.gap.recordUndecidedQuorum();
       model.addUndecided(
           node,
           rule,

@@ -60,7 +60,7 @@ public final class LifecycleRules {
     node.disk.heldBeforeLoss =
         node.disk.everReplaced
             ? null
-            : Objects.requireNonNullElse(node.log.tip, node.gap.tipBeforeGap);
+            : node.gap.getLastKnownTip(node.log);
     model.history.replacedNodes |= NodeSet.createSingleton(node.id);
     node.disk.replaced = true;
     node.disk.everReplaced = true;
@@ -89,7 +89,7 @@ public final class LifecycleRules {
    */
   public static void requireRecovered(Model model, NodeState node, SubCase action) {
     if (node.phase == NodeState.Phase.RECOVERING) {
-      node.gap.restart = null;
+      node.gap.recordActionInRecovery();
       rejectEarlyAction(model, node, action);
     } else if (node.phase == NodeState.Phase.UNKNOWN) {
       node.assumeRecovered(model.history, action);
@@ -133,10 +133,10 @@ public final class LifecycleRules {
             state.commitIndex(), MembershipRules.findAppliedIndex(model, state, tip, appliedIndex));
     Entry commit = commitIndex > snapshot.index ? tip.findAncestor(commitIndex) : snapshot;
     node.log.commitKnown = commit != null;
-    node.gap.votersMayExceedCommit =
-        commit == null
-            || commit.membership == null
-            || !commit.membership.matchesConfiguration(state.configuration(), node.joining);
+    node.gap.recordRecoveredVoters(
+        commit != null
+            && commit.membership != null
+            && commit.membership.matchesConfiguration(state.configuration(), node.joining));
     node.log.commit = Objects.requireNonNullElse(commit, snapshot);
     CommitRules.acceptSaved(model, node, node.log.commit);
     adoptState(node, state, snapshot, tip);
@@ -177,7 +177,7 @@ public final class LifecycleRules {
     // No fault excuses an endless loop or a wrong state. Refusing to run on a replaced disk is
     // safe.
     if ((failure.faultInjected() && failure.kind().isExemptible())
-        || (node.disk.replaced && stopped && node.gap.promisesIfRetained == null)) {
+        || (node.disk.replaced && stopped && !node.gap.mayBeRetainedDisk())) {
       return;
     }
     if (node.disk.replaced && stopped) {

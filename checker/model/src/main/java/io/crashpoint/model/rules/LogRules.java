@@ -73,7 +73,7 @@ public final class LogRules {
       node.leadership = null;
     }
     if (content.configuration() != null) {
-      node.gap.verifiedConfiguration = null;
+      node.gap.recordConfigurationChange();
       MembershipRules.checkChange(model, node, parent, entry.term, content.configuration());
       node.configurationJustAppended = true;
     }
@@ -115,7 +115,7 @@ public final class LogRules {
     }
     node.addHistory(tip);
     node.log.tip = kept;
-    node.gap.lastAffectedIndex = Math.min(node.gap.lastAffectedIndex, kept.index);
+    node.gap.recordTruncation(kept.index);
     node.log.durable = model.history.getCommonPrefix(node.log.durable, kept);
     node.log.truncationPending = true;
   }

@@ -57,7 +57,7 @@ public final class MembershipRules {
     // Only the leader creates entries of its term, so one of them shows that it still led.
     boolean uncommitted =
         (node.leadership != null && node.log.commitKnown && node.log.commit.term != node.leadership)
-            || (!model.complete && node.gap.uncommittedTerm == term);
+            || (!model.complete && node.gap.hasNoCommitIn(term));
     // A joint quorum includes one of the current voters, so the joint entry is itself such a
     // commit.
     if (current.configuration().outgoingVoters() == 0
@@ -151,7 +151,7 @@ public final class MembershipRules {
   /** Returns the last entry that the node may have applied, or null if unknown. */
   static @Nullable Entry findLastApplicable(NodeState node) {
 
-    return node.log.commitKnown && !node.gap.votersMayExceedCommit ? node.log.commit : node.log.tip;
+    return node.log.commitKnown && !node.gap.mayVotersExceedCommit() ? node.log.commit : node.log.tip;
   }
 
   /** Returns the configurations that may be in force on apply, newest first; none if unknown. */

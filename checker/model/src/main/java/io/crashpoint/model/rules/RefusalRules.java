@@ -88,7 +88,7 @@ public final class RefusalRules {
       receivedForwardIds.add(received.messageId());
     } else if (event instanceof Event.EntryAppended appended
         && node.leadership != null
-        && !node.gap.seen
+        && !node.gap.mayHideLogChange()
         && !node.vote.commandMayBeForwarded) {
       getCalls(appended.entry().commandHash()).entryOfRecordedCall = node.log.tip;
     }

@@ -84,7 +84,7 @@ public final class SnapshotRules {
       return Comparison.createCorrect("snapshot at " + entry);
     } else if (entry.state == null
         || isCaptureOptional(model, node, entry.state)
-        || node.gap.captures.mayInclude(entry.state)) {
+        || node.gap.mayHideCapture(entry.state)) {
       return Comparison.UNKNOWN;
     } else if (captures.isEmpty()) {
       return Comparison.createIncorrect(StateMachineRules.formatState(entry.state), "no capture");
@@ -148,7 +148,7 @@ public final class SnapshotRules {
     if (entry == null) {
       return;
     }
-    node.gap.verifiedConfiguration = null;
+    node.gap.recordConfigurationChange();
     Entry tip = node.log.tip;
     Entry kept = entry;
     if (event.lastIndex() != entry.index) {
@@ -174,7 +174,7 @@ public final class SnapshotRules {
       node.forgetLog(model.history);
     } else {
       // The commit index may already be that of a later install, whose entries no log has held.
-      Entry held = Objects.requireNonNullElse(tip, node.gap.tipBeforeGap);
+      Entry held = node.gap.getLastKnownTip(node.log);
       if (Math.max(held.index, node.promises.acknowledged.index) > kept.index
           && (kept.isPrefixOf(node.promises.acknowledged)
               || (kept.index < node.log.commit.index && !kept.isMissingFrom(held)))) {

@@ -42,7 +42,7 @@ public final class StateMachineRules {
           actual,
           formatState(entry.state));
     }
-    node.gap.captures.recordApply(model.history, node.apply.index, event.index());
+    node.gap.recordApply(model.history, node.apply.index, event.index());
     node.apply.index = event.index();
     node.apply.indexKnown = true;
     node.apply.configurationIndex = event.index();

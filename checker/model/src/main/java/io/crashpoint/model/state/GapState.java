@@ -4,9 +4,15 @@ import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.coverage.SubCase;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.StateDigest;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What the gaps in a node's trace may hide, and the facts that are kept only to bound them. */
+/**
+ * What the gaps in a node's trace may hide, and the facts that are kept only to bound them. The
+ * package {@code partial} maintains the fields. A rule uses only the methods: it asks what may be
+ * hidden, and reports what it has observed.
+ */
 public final class GapState {
   /** What a node's disk may return: its promises and the tip of its log. */
   public record Bounds(Promises promises, @Nullable Entry tip) {}
@@ -110,13 +116,97 @@ public final class GapState {
   public boolean eventMissingSinceVerified;
 
   /** Whether a quorum of the node is undecided because no node recorded an entry before it. */
-  public boolean quorumUndecided;
+  private boolean quorumUndecided;
 
   public final QuorumEvidence quorum = new QuorumEvidence();
 
   GapState(Entry root) {
     tipBeforeGap = root;
     expiredHorizon = root;
+  }
+
+  /** Returns whether a gap that has not expired may hide an append, install or truncation. */
+  public boolean mayHideLogChange() {
+    return seen;
+  }
+
+  /** Returns whether an expired gap may hide an append in {@code term}, which is older than its horizon. */
+  public boolean mayHideOldAppend(long term) {
+    return term < expiredHorizon.term.number;
+  }
+
+  /** Returns whether a gap may hide the acknowledgements that commit {@code index}. */
+  public boolean mayHideQuorum(long index) {
+    return index <= lastAffectedIndex;
+  }
+
+  /** Returns whether a gap may hide the node's election in {@code term}. */
+  public boolean mayHideElection(long term) {
+    return seen || term <= expiredHorizon.term.number;
+  }
+
+  /** Returns the most votes for the node in {@code term} that its gaps can hide. */
+  public long countHiddenGrants(long term) {
+    return term > hiddenGrantTerm ? 0 : hiddenGrantCount;
+  }
+
+  /** Returns whether a gap may hide a capture of {@code state}. */
+  public boolean mayHideCapture(StateDigest state) {
+    return captures.mayInclude(state);
+  }
+
+  /** Returns whether a disk that counts as replaced may be the node's own. */
+  public boolean mayBeRetainedDisk() {
+    return promisesIfRetained != null;
+  }
+
+  public boolean mayVotersExceedCommit() {
+    return votersMayExceedCommit;
+  }
+
+  /** Returns whether the node won {@code term}, and is known to have committed no entry of it. */
+  public boolean hasNoCommitIn(Term term) {
+    return uncommittedTerm == term;
+  }
+
+  public boolean isQuorumUndecided() {
+    return quorumUndecided;
+  }
+
+  /** Returns the tip of the node's {@code log}, or its tip before the gap that hides it. */
+  public Entry getLastKnownTip(LogState log) {
+    return Objects.requireNonNullElse(log.tip, tipBeforeGap);
+  }
+
+  public void recordUndecidedQuorum() {
+    quorumUndecided = true;
+  }
+
+  public void recordElection(Term term) {
+    uncommittedTerm = term;
+  }
+
+  /** Records a vote, acknowledgement or reply before the end of the recovery. */
+  public void recordActionInRecovery() {
+    restart = null;
+  }
+
+  /** {@code committed} says whether the recovered voters are those at the recovered commit. */
+  public void recordRecoveredVoters(boolean committed) {
+    votersMayExceedCommit = !committed;
+  }
+
+  /** Records an append or install that may change the newest configuration. */
+  public void recordConfigurationChange() {
+    verifiedConfiguration = null;
+  }
+
+  public void recordTruncation(long lastKeptIndex) {
+    lastAffectedIndex = Math.min(lastAffectedIndex, lastKeptIndex);
+  }
+
+  public void recordApply(History history, long previousIndex, long index) {
+    captures.recordApply(history, previousIndex, index);
   }
 
   /** Records that {@code configuration} is the newest one of the node's history. */
