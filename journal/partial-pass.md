@@ -34,6 +34,6 @@ by their messages, and would still not test reads against real time. It was not 
 
 ## Gap reasoning in the rules
 
-The rules read or wrote 13 fields of `GapState` at 22 places, such as `node.gap.expiredHorizon.term.number`. Each is now a named method, such as
+The rules had 24 accesses to 13 fields of `GapState`, such as `node.gap.expiredHorizon.term.number`. Each is now a named method, such as
 `mayHideElection(term)`, and `ArchitectureIT` keeps the fields out of `rules`. No verdict changed. The larger design, one three-valued interface
 for every fact, was not built: the rules still test `Model.complete`, and treat a null as unknown.

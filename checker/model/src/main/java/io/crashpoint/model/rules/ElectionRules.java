@@ -208,7 +208,9 @@ public final class ElectionRules {
           "replicated in term " + term.number + ", which has no leader");
     }
     recordLeader(model, node, term);
-    if (!model.complete && !node.gap.mayHideElection(term.number) && node.sequence <= term.leaderSequence) {
+    if (!model.complete
+        && !node.gap.mayHideElection(term.number)
+        && node.sequence <= term.leaderSequence) {
       checkElection(model, node, term.number);
     }
   }

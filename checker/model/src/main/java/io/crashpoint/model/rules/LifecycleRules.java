@@ -57,10 +57,7 @@ public final class LifecycleRules {
 
     node.vote.candidatesByTerm.clear();
     node.disk.definedCountAtLoss = model.history.definedCount;
-    node.disk.heldBeforeLoss =
-        node.disk.everReplaced
-            ? null
-            : node.gap.getLastKnownTip(node.log);
+    node.disk.heldBeforeLoss = node.disk.everReplaced ? null : node.gap.getLastKnownTip(node.log);
     model.history.replacedNodes |= NodeSet.createSingleton(node.id);
     node.disk.replaced = true;
     node.disk.everReplaced = true;

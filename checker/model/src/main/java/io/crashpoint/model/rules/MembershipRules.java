@@ -151,7 +151,9 @@ public final class MembershipRules {
   /** Returns the last entry that the node may have applied, or null if unknown. */
   static @Nullable Entry findLastApplicable(NodeState node) {
 
-    return node.log.commitKnown && !node.gap.mayVotersExceedCommit() ? node.log.commit : node.log.tip;
+    return node.log.commitKnown && !node.gap.mayVotersExceedCommit()
+        ? node.log.commit
+        : node.log.tip;
   }
 
   /** Returns the configurations that may be in force on apply, newest first; none if unknown. */

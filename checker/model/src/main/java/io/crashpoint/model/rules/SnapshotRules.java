@@ -16,7 +16,6 @@ import io.crashpoint.trace.StateDigest;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

@@ -130,7 +130,10 @@ public final class GapState {
     return seen;
   }
 
-  /** Returns whether an expired gap may hide an append in {@code term}, which is older than its horizon. */
+  /**
+   * Returns whether an expired gap may hide an append in {@code term}, which is older than its
+   * horizon.
+   */
   public boolean mayHideOldAppend(long term) {
     return term < expiredHorizon.term.number;
   }
