@@ -42,7 +42,11 @@ which also cures the frozen worker. The time of loading counts as no progress: a
 Two cases do not let both attempts run. A listed search task under a time limit keeps its bound on the runs, since a full
 repetition could outlast the limit by minutes; its first attempt is cancelled. After the limit, the first attempt has been told to stop, so its
 result would be displaced anyway. It fails after 20 s, and the next worker gets 75 s. A run that really hangs now delays the verdict by
-95 s and a start, instead of 75 s. A machine that is slow but makes progress is not detected.
+95 s and a start, instead of 75 s. A worker that cannot even fail the attempt, because its next JVM hangs at the start, is bypassed 20 s later.
+A machine that is slow but makes progress is not detected.
+
+With one of two executors stopped, a campaign of 2,000 runs had stood for 600 s, and now passed 68 s after the stop. One with a limit of
+25 s had ended as `error` 102 s after the stop, and now passed after 26 s.
 
 ## Overload
 

@@ -16,10 +16,15 @@ So may the third: one Shrink task [can take minutes](costly-attribution-delays-r
 A campaign that stood at 100 runs for three minutes on an overloaded machine was in its second task. Repeated, that task took 74 s of CPU, and its successors 6 s.
 A review of the leases, transfers and run bounds found no wait without an end.
 
+A later test repeated the first fault 29 times with 200 synthetic workers, and results always resumed 5 to 21 s after the last member started.
+But progress counts only the tasks before the first gap: once 611 tasks had finished while task 208 was open. That fits the stop at 61,800 runs.
+
 Later bugs stop a fleet too, but none is a proven cause:
 
 | Bug | Fit |
 |---|---|
+| [A frozen executor](frozen-executor-holds-campaign.md) | It has the symptom of the third |
+| [A loop in the allocator](worker-fault-hangs-coordinators.md) | It is a permanent stop after a store fault, but newer than the first stop |
 | [A paused commit probe](paused-probe-blocks-all-coordinators.md) | The probe is newer than the first two stops. The bug also needs a paused or unreachable coordinator |
 | [Preemption of a finished task](preemption-reopens-finished-task.md) | It fits the first if a worker restarted during the outage, and its task was preempted |
 | [A restart after a rewind](restart-after-rewind-blocks-election.md) | It fits the first if a failover came just before the power loss |
@@ -28,4 +33,5 @@ Later bugs stop a fleet too, but none is a proven cause:
 ## Fix
 
 Two ways to stop are closed: an `OutOfMemoryError` ended the dispatcher, and an `UncheckedIOException` left a task held.
-Nothing shows that either was the cause.
+Nothing shows that either was the cause. A task without progress now moves to another worker after 20 s, and a hung
+coordinator exits with its stack. A campaign's page names its oldest open task with the worker and the age, so another stop can be diagnosed.

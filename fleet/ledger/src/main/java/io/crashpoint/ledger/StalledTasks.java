@@ -18,11 +18,15 @@ final class StalledTasks {
 
   /**
    * Returns whether a second worker should repeat {@code task}. Nothing waits for a task of a
-   * series while the search lasts, and after it {@link #isOverdue} applies to every search task.
+   * series while the search lasts. After it, a search task is repeated only if its worker cannot
+   * even fail it, as when its disk hangs.
    */
   static boolean isStraggling(RunningCampaign campaign, OpenTask task, long stepMillis) {
+    if (task.search && campaign.schedule.hasSearchEnded()) {
+      return task.attemptCount < OpenTask.MAX_EXPIRED_COUNT
+          && isOverdue(campaign, task, stepMillis - STALL_TIMEOUT_MILLIS);
+    }
     return !task.key.isInSeries()
-        && !(task.search && campaign.schedule.hasSearchEnded())
         && task.failureCount == 0
         && task.attemptCount <= MAX_STRAGGLING_ATTEMPT
         && stepMillis > getTimeoutMillis(task.attemptCount > 1);

@@ -108,4 +108,16 @@ final class StalledTasksTest extends LedgerFixture {
     assertThat(healthy.runMerge(endCampaign()).outcomes())
         .hasExactlyElementsOfTypes(TaskOutcome.Completed.class);
   }
+
+  @Test
+  void repeatsOverdueTaskThatItsWorkerCannotFail() {
+    submitCampaign("key", 0, Duration.ofSeconds(1), startSeries());
+    Lease first = frozen.leaseTask();
+    advanceTime(2, frozen);
+    healthy.runMerge(startSeries());
+    reportStall(frozen, 39_000);
+    assertThat(healthy.exchangeTasks(1).leases()).isEmpty();
+    reportStall(frozen, 41_000);
+    assertThat(healthy.leaseTask().getKey()).isEqualTo(first.getKey());
+  }
 }

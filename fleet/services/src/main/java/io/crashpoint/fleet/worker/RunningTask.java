@@ -51,7 +51,7 @@ final class RunningTask {
     this.lease = lease;
   }
 
-  private void updateClock() {
+  synchronized void updateClock() {
     long gapNanos = System.nanoTime() - clockNanos;
     clockNanos += gapNanos;
     if (gapNanos > MAX_CLOCK_GAP.toNanos()) {

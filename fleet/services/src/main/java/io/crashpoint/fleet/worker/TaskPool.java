@@ -37,6 +37,10 @@ final class TaskPool implements AutoCloseable {
   private static final long PARTLY_IDLE_WAIT_MILLIS = 100;
 
   private static final long IDLE_WAIT_MILLIS = 2_000;
+
+  /** Nothing else reads the clock of a task that waits for its JVM, and a gap counts as a pause. */
+  private static final long CLOCK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final int MAX_BACKOFF_SECONDS = 10;
   private static final int MAX_OPEN_CAMPAIGN_COUNT = 4;
 
@@ -238,7 +242,9 @@ final class TaskPool implements AutoCloseable {
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     while (!condition.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
-      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      TimeUnit.NANOSECONDS.timedWait(
+          this, Math.min(CLOCK_INTERVAL_NANOS, deadlineNanos - System.nanoTime()));
+      tasks.values().forEach(RunningTask::updateClock);
     }
   }
 
