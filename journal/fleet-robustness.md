@@ -77,3 +77,24 @@ A worker still waits for four commits between two tasks. Only leasing ahead woul
 
 `/health` says `degraded` with status 200. With 503, the readiness probes of the shipped manifests would remove every coordinator at once,
 which is the collapse again. It also no longer queries the database, where it had waited 12 s behind a reader of `ledger.db` and then answered `ok`.
+
+## An executor's memory
+
+Full-size Ratis took a process with a heap of 2,400 MiB to 5.8 GiB, and a worker has 4 GiB. The kernel would kill the whole container.
+Mapped files are direct buffers, which the JVM collects only once they are as large as the heap.
+
+`-XX:MaxDirectMemorySize=512m` had kept that campaign at 2.5 GiB, at the same speed. I did not choose it: a run whose live buffers exceed it
+becomes an `error`, and it bounds no native library. Instead, growing buffers cause a collection, and the worker kills a JVM whose resident memory,
+with that of its replay JVMs, exceeds a limit. The library never sees a failed allocation, so the limit cannot cause a finding.
+
+`check examples/full-size.yaml --target ratis --seed 4102 --runs 2000 --threads 1` with `-Xmx2400m`, one run each on a busy machine:
+
+| Version | Peak anonymous memory | Completed runs |
+|---|---|---|
+| 0.4.0 | 5,009 MiB, where I stopped it | 64 |
+| With collections | 3,951 MiB, and still growing | 120 |
+| Also `MALLOC_ARENA_MAX=1` | 2,906 MiB, flat for the last three minutes | 88 |
+
+I had expected the collections to be enough. The remaining 1.2 GB was in glibc's arenas: 190 threads spread their buffers over them, and each
+keeps its peak. An executor now gets one arena for each of its threads. A local `check` gets only the collections.
+The runs had different shares of a core, so they say nothing about speed. A worker of 0.4.0 reached only 2,667 MiB in seven minutes of that campaign.

@@ -60,7 +60,7 @@ final class ExecutorProcess implements AutoCloseable {
   /** Empties {@code temporaryDirectory}, in which a killed predecessor has left its files. */
   ExecutorProcess(
       List<String> jvmOptions,
-      long memoryBytes,
+      WorkerSettings settings,
       CampaignTransfers transfers,
       Path temporaryDirectory)
       throws IOException {
@@ -78,12 +78,15 @@ final class ExecutorProcess implements AutoCloseable {
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
     builder.environment().remove(AccessToken.ENVIRONMENT_VARIABLE);
+    // glibc's default is eight arenas for each core of the machine. A library's threads spread
+    // their direct buffers over them, and each arena keeps its peak.
+    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", Integer.toString(settings.threadCount()));
     process = builder.start();
     output = new DataOutputStream(process.getOutputStream());
     Thread reader = new Thread(this::readMessages, "executor-messages");
     reader.setDaemon(true);
     reader.start();
-    Thread memoryWatcher = new Thread(() -> watchMemory(memoryBytes), "executor-memory");
+    Thread memoryWatcher = new Thread(() -> watchMemory(settings.memoryBytes()), "executor-memory");
     memoryWatcher.setDaemon(true);
     memoryWatcher.start();
   }

@@ -51,9 +51,7 @@ final class IsolatedExecutor implements AutoCloseable {
     this.settings = settings;
     this.transfers = transfers;
     this.temporaryDirectory = temporaryDirectory;
-    process =
-        new ExecutorProcess(
-            settings.jvmOptions(), settings.memoryBytes(), transfers, temporaryDirectory);
+    process = new ExecutorProcess(settings.jvmOptions(), settings, transfers, temporaryDirectory);
     ExecutorMessage.Ready ready = process.waitUntilReady();
     heapBytes = ready.usableHeapBytes();
     checkerId = ready.checkerId();
@@ -143,8 +141,7 @@ final class IsolatedExecutor implements AutoCloseable {
     if (!process.isAlive()) {
       List<String> jvmOptions = new ArrayList<>(settings.jvmOptions());
       systemProperties.forEach((name, value) -> jvmOptions.add("-D" + name + "=" + value));
-      process =
-          new ExecutorProcess(jvmOptions, settings.memoryBytes(), transfers, temporaryDirectory);
+      process = new ExecutorProcess(jvmOptions, settings, transfers, temporaryDirectory);
       closedCampaignCount = 0;
       replacementDue = false;
     }
