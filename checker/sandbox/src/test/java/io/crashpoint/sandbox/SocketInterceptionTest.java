@@ -47,6 +47,21 @@ class SocketInterceptionTest {
   }
 
   @Test
+  void encodedExceptionHasNoFrameOfTheJdkOrTheScheduler() {
+    List<?> forms = (List<?>) new FixtureNode(1).callMethod(target, "NettyLibrary.encodeException");
+
+    assertThat(forms)
+        .hasSize(3)
+        .allSatisfy(
+            form ->
+                assertThat(form.toString())
+                    .contains("encodeException")
+                    .doesNotContain("Optional", "ThreadScheduler", "junit"));
+    assertThat(forms.get(1).toString())
+        .contains("java.io.IOException: outer", "Caused by: java.lang.Error: inner");
+  }
+
+  @Test
   void nativeTransportsOfNettyAreDisabled() {
     assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.readNativeTransportSwitch"))
         .isEqualTo("true");
