@@ -16,6 +16,7 @@ import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.internal.LibraryConstants;
+import io.crashpoint.target.internal.SocketInterception;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,7 +49,8 @@ import org.objectweb.asm.Type;
  * Defines a target's classes after rewriting them. It ignores the versioned classes of
  * multi-release jars and the JVM's assertion flags, so every JVM runs the same code.
  */
-final class TargetClassLoader extends URLClassLoader implements TargetLoader, LibraryConstants {
+final class TargetClassLoader extends URLClassLoader
+    implements TargetLoader, LibraryConstants, SocketInterception {
   static {
     registerAsParallelCapable();
   }
@@ -156,6 +158,11 @@ final class TargetClassLoader extends URLClassLoader implements TargetLoader, Li
                 LibraryCoverage.listSites(Objects.requireNonNull(classes.readClassFile(name)))
                     .stream())
         .toList();
+  }
+
+  @Override
+  public boolean simulatesSockets() {
+    return policy.simulatesSockets();
   }
 
   @Override

@@ -62,6 +62,11 @@ class SocketInterceptionTest {
   }
 
   @Test
+  void targetDeclaresItsSockets() {
+    assertThat(target.getTarget().usesSockets()).isTrue();
+  }
+
+  @Test
   void nativeTransportsOfNettyAreDisabled() {
     assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.readNativeTransportSwitch"))
         .isEqualTo("true");

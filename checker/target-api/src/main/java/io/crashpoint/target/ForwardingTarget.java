@@ -74,6 +74,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public boolean usesSockets() {
+    return delegate.usesSockets();
+  }
+
+  @Override
   public List<Long> listSizeBoundaries() {
     return delegate.listSizeBoundaries();
   }

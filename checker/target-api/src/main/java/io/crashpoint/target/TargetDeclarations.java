@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import io.crashpoint.target.internal.DefaultFileRole;
 import io.crashpoint.target.internal.LibraryConstants;
+import io.crashpoint.target.internal.SocketInterception;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,6 +41,15 @@ public interface TargetDeclarations {
    */
   default int getAcceptedCommandBytes() {
     return 0;
+  }
+
+  /**
+   * Returns whether the nodes talk through their own TCP connections, which generated scenarios
+   * then reset. The default is whether the adapter says {@code sockets=simulated}.
+   */
+  default boolean usesSockets() {
+    return getClass().getClassLoader() instanceof SocketInterception loader
+        && loader.simulatesSockets();
   }
 
   // Library settings

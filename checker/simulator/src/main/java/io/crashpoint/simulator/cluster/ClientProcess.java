@@ -1,6 +1,8 @@
 package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.sandbox.tcp.TcpHost;
+import io.crashpoint.simulator.network.TcpTransport;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
@@ -10,24 +12,33 @@ import io.crashpoint.trace.Event;
 import java.util.List;
 
 /**
- * A process without a replica, on a machine of its own. It has its own disk, threads and static
- * fields, and no fault of a node ends it. No model judges it, so its failure is an error of the
- * run.
+ * A process without a replica, on a machine of its own. It has its own disk, threads, connections
+ * and static fields, and no fault of a node ends it. No model judges it, so its failure is an error
+ * of the run.
  */
 public final class ClientProcess implements IncarnationHost {
   private final Recorder recorder;
   private final int id;
   private final Incarnation incarnation;
+  private final TcpHost tcpHost;
   private long sequence;
 
-  ClientProcess(RunContext context, Recorder recorder, int id) {
+  ClientProcess(RunContext context, Recorder recorder, TcpTransport tcp, int id) {
     this.recorder = recorder;
     this.id = id;
     incarnation = new Incarnation(context, this, id, 1, DiskImage.EMPTY);
+    tcpHost =
+        tcp.addHost(
+            (receiver, bytes) -> incarnation.recordEvent(tcp.createWriteEvent(receiver, bytes)));
   }
 
   public Incarnation getIncarnation() {
     return incarnation;
+  }
+
+  @Override
+  public TcpHost getTcpHost() {
+    return tcpHost;
   }
 
   @Override

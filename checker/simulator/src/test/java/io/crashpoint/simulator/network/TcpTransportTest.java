@@ -267,6 +267,24 @@ class TcpTransportTest {
   }
 
   @Test
+  void clientProcessOutlivesItsServerAndReachesAnIsolatedOne() {
+    connectNodes("");
+    Incarnation process = cluster.startClientProcess().getIncarnation();
+    Socket first = startCall(process, TcpTransportTest::connectToB).getNow(null);
+    Socket accepted = startCall(nodeB, listener::accept).getNow(null);
+    writeBytes(nodeB, accepted, new byte[] {4});
+
+    crashNode(nodeB, FaultKind.PROCESS_KILL);
+    nodeB.start();
+    cluster.getNetwork().isolateNodes(0b10);
+    startCall(nodeB, () -> new SimulatedServerSocket(PORT));
+
+    assertThat(startCall(process, () -> first.getInputStream().readAllBytes()).getNow(null))
+        .containsExactly(4);
+    assertThat(startCall(process, TcpTransportTest::connectToB)).isCompleted();
+  }
+
+  @Test
   void traceDigestDependsOnTheWrittenBytes() {
     List<Long> digests = new ArrayList<>();
     for (byte value : new byte[] {1, 1, 2}) {

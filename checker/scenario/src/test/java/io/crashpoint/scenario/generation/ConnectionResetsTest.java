@@ -1,0 +1,45 @@
+package io.crashpoint.scenario.generation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.target.Target;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ConnectionResetsTest {
+  @Test
+  void targetWithSocketsGetsResetsInPlaceOfRedeliveries() {
+    List<Step> steps =
+        generateSteps(
+            new TestTarget() {
+              @Override
+              public boolean usesSockets() {
+                return true;
+              }
+            });
+
+    assertThat(steps)
+        .noneMatch(Step.Redeliver.class::isInstance)
+        .anyMatch(step -> step instanceof Step.ResetConnections reset && reset.afterBytes() == 0)
+        .anyMatch(step -> step instanceof Step.ResetConnections reset && reset.afterBytes() > 0);
+  }
+
+  @Test
+  void targetWithoutSocketsGetsNoReset() {
+    assertThat(generateSteps(new TestTarget()))
+        .anyMatch(Step.Redeliver.class::isInstance)
+        .noneMatch(Step.ResetConnections.class::isInstance);
+  }
+
+  private static List<Step> generateSteps(Target target) {
+    ScenarioFactory factory = new ScenarioFactory(ConfigReader.createDefault(), target, "build");
+    return LongStream.range(0, 200)
+        .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
+        .flatMap(scenario -> scenario.steps().stream())
+        .toList();
+  }
+}
