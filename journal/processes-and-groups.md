@@ -1,0 +1,46 @@
+# Processes and consensus groups
+
+## Problem
+
+`ClusterNode` was a machine, a disk and one replica. `Incarnation` was a process, the adapter's environment and its observer,
+and the sandbox saw it as a `NodeEnvironment`. A run had one validator and one leader. Three planned features had no place:
+
+- A client with the system's real client library must outlive its servers, or failover and retries go untested.
+- Two groups that each write index 1 broke `wrong-apply` in a hand-written trace. An adapter that added a second group to
+  `raft` had a false alarm in its first run; one that hid the group missed a planted bug in 1,938 runs.
+- Sockets belong to a process, whatever it holds.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add a group id to every event, sink and listener | Changes the trace format and 59 users of `RunListener` before any scenario has two groups. Not built |
+| Call the group `Cluster`, and add a new name for the machines | The fewest edits, but `cluster: {groups: N}` would then mean the opposite of the class. Not built |
+| One complete trace for each group | Chosen. The model, the codecs and stored files stay as they are |
+
+A process's own events (start, crash, failure, storage call, timer) go to the trace of each group that it holds, each with its
+own sequence numbers. The statistics, the work budget and the digest count them once. Every model receives such an event before
+any observer does, because an observer may record the next one.
+
+A fault's address has one phase, and stored findings depend on it. With several replicas, the rarest phase counts: recovery,
+install, leader, follower.
+
+I first made a client a `ClusterNode` without members. But a node's failure is judged by a model and followed by a restart, and
+its storage calls are crash points with a recovery to probe. A client has neither, so `ClientProcess` is a small host of its
+own, and its failure is an error of the run.
+
+## Measurements
+
+Both builds ran the same bundles, with `check --threads 1 --seed 7`, at the same time on a loaded machine.
+
+@TABLE@
+
+My first comparison had different digests. Each build used its own `raft` bundle, and the adapter's class file had changed
+with the API; a seed holds a tag of the build id.
+
+## What still assumes one group
+
+- `Simulation` adds one group, and takes the verdict from it. The listener receives only the trace of group 0.
+- A probe recovers one replica in the root directory, and a `CrashPoint` carries the model of group 0.
+- Progress is tracked for each node, not for each replica, and the library's disk usage excludes only the root's workload directory.
+- Every group has a member on every node, and the same first voters.
