@@ -27,6 +27,13 @@ public final class TcpTransport implements TcpLinks {
     void onWrite(int receiver, byte[] bytes);
   }
 
+  /** Selects links between nodes whose segments are dropped, and so retransmitted later. */
+  public interface LinkFilter {
+    LinkFilter NONE = (sender, receiver) -> false;
+
+    boolean isDropped(int sender, int receiver);
+  }
+
   /** From Linux's initial receive buffer to what it grows to on a busy connection. */
   private static final List<Integer> BUFFER_BYTES = List.of(128 << 10, 128 << 10, 4 << 20);
 
@@ -37,6 +44,7 @@ public final class TcpTransport implements TcpLinks {
   private final RandomStream random;
   private final int nodeCount;
   private final int bufferBytes;
+  private LinkFilter dropFilter = LinkFilter.NONE;
 
   TcpTransport(RunContext context, Network network) {
     this.context = context;
@@ -71,6 +79,11 @@ public final class TcpTransport implements TcpLinks {
             : "client-" + (id - nodeCount + 1));
   }
 
+  /** Applies {@code filter} in addition to the partitions, until another is set. */
+  public void setDropFilter(LinkFilter filter) {
+    dropFilter = filter;
+  }
+
   @Override
   public long getNowMicros() {
     return context.queue().getNowMicros();
@@ -84,7 +97,8 @@ public final class TcpTransport implements TcpLinks {
   /** A client reaches every node, so that it also sees what an isolated one answers. */
   @Override
   public boolean isBlocked(int sender, int receiver) {
-    return Math.max(sender, receiver) < nodeCount && network.isBlocked(sender, receiver);
+    return Math.max(sender, receiver) < nodeCount
+        && (network.isBlocked(sender, receiver) || dropFilter.isDropped(sender, receiver));
   }
 
   @Override

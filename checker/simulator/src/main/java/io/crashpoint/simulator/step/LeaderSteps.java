@@ -5,6 +5,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.network.Packet;
+import io.crashpoint.simulator.network.TcpTransport;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -193,8 +194,16 @@ final class LeaderSteps {
                       isSilencedLeader(packet.sender(), previousTerm)
                           || undecodedFilter.test(packet);
                 });
+    // A byte stream has no messages to select, so only the candidates reach all other nodes.
+    TcpTransport tcp = cluster.getNetwork().getTcp();
+    tcp.setDropFilter(
+        (sender, receiver) ->
+            isSilencedLeader(sender, previousTerm)
+                || !(NodeSet.contains(candidates, sender)
+                    || NodeSet.contains(candidates, receiver)));
     queue.runUntil(
         () -> group.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
+    tcp.setDropFilter(TcpTransport.LinkFilter.NONE);
     cluster.getNetwork().setDropFilter(packet -> false);
   }
 

@@ -285,6 +285,30 @@ class TcpTransportTest {
   }
 
   @Test
+  void electionDelaysTheBytesOfTheOldLeader() {
+    connectNodes("");
+    List<Integer> availableCounts = new ArrayList<>();
+    context
+        .queue()
+        .scheduleAfter(
+            1_000,
+            () -> nodeA.findIncarnation().submitTask(() -> client.getOutputStream().write(1)));
+    context
+        .queue()
+        .scheduleAfter(
+            100_000,
+            () ->
+                nodeB
+                    .findIncarnation()
+                    .submitTask(() -> availableCounts.add(server.getInputStream().available())));
+
+    runStep(new Step.Elect(Nodes.createSingleton(1)));
+
+    assertThat(availableCounts).containsExactly(0);
+    assertThat(readByte(nodeB, server)).isCompletedWithValue(1);
+  }
+
+  @Test
   void traceDigestDependsOnTheWrittenBytes() {
     List<Long> digests = new ArrayList<>();
     for (byte value : new byte[] {1, 1, 2}) {
