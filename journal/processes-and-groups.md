@@ -31,9 +31,15 @@ own, and its failure is an error of the run.
 
 ## Measurements
 
-Both builds ran the same bundles, with `check --threads 1 --seed 7`, at the same time on a loaded machine.
+Both builds ran the same bundles, with `check --threads 1`, at the same time on a loaded machine. Each pair had the same campaign digest.
 
-@TABLE@
+| Target | Runs | Seed | CPU seconds before | After |
+|---|---|---|---|---|
+| `raft` | 300 | 7 | 25.6 | 26.6 |
+| `raft` | 400 | 11 | 42.5 | 42.5 |
+| `raft` | 400 | 12 | 40.5 | 41.4 |
+| `raft` | 400 | 13 | 41.7 | 42.6 |
+| `sofajraft` | 24 | 7 | 48.7 | 48.3 |
 
 My first comparison had different digests. Each build used its own `raft` bundle, and the adapter's class file had changed
 with the API; a seed holds a tag of the build id.
