@@ -53,7 +53,9 @@ class RuleCoverageIT {
           "steps: [{elect: A}, {write: 5}, {snapshot: A}, {isolate: C}, {settle_majority: C}, {settle_successor: B}]",
           "steps: [{elect: A}, {write: 5}, {isolate: C}, {write: 5}, {settle_under_load: [A, B, C, D]}]",
           """
-          steps: [{elect: A}, {write: 5}, {catch_up: all}, {limit_disk: {nodes: B, duration: 1s}}, {crash: B}, {wait: 5s}]
+          steps: [{elect: A}, {write: 5}, {catch_up: all}, {wait: 1s},
+            {crash: {nodes: B, kind: process-kill, at_call: 2, downtime: 1s}}, {write: 1}, {wait: 200ms},
+            {limit_disk: {nodes: B, duration: 1s}}, {wait: 3s}]
           """,
           "steps: [{elect: A}, start_cycle, {write: 5}, repeat_cycle]",
           "snapshot: {interval: 10}, steps: [{elect: A}, start_cycle, {write: 5}, {repeat_cycle: {compact: false}}]");

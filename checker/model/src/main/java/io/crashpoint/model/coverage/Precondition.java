@@ -82,7 +82,7 @@ public enum Precondition {
   REQUESTED_TRANSFER(Rule.NO_PROGRESS, "a request for a leadership transfer without faults"),
   IDLE_VOTER_CHANGE(Rule.NO_PROGRESS, "a voter change in an idle cluster"),
   PROMOTION(Rule.NO_PROGRESS, "a leader's append of a new voter"),
-  RECOVERY_AFTER_FULL_DISK(Rule.NO_PROGRESS, "a recovery after one that failed on a full disk"),
+  RECOVERY_ON_FULL_DISK(Rule.NO_PROGRESS, "a recovery's write to a full disk"),
   JOINT_EXIT(Rule.NO_PROGRESS, "changed voters at the end of a run"),
   CLOSED_DELETED_FILES(Rule.RESOURCE_LEAK, "a member without faults at the end of a run"),
   FILE_LIMITS(Rule.RESOURCE_LEAK, "an idle member with a file that a limit names"),

@@ -65,9 +65,10 @@ public final class FullDiskCheck {
         && call.call().equals("WRITE")) {
       writtenBytes[nodeId] += call.length();
       long freeBytes = node.getLimits().getCapacityBytes() - node.measureUsage().byteCount();
-      if (call.failed()
-          && call.length() > freeBytes
-          && node.getRunningTarget().freesSpaceBeforeWriting(call.path())) {
+      boolean lacksSpace =
+          call.length() > freeBytes && node.getRunningTarget().freesSpaceBeforeWriting(call.path());
+      group.getValidator().recordPrecondition(Precondition.RECOVERY_ON_FULL_DISK, lacksSpace);
+      if (lacksSpace && call.failed()) {
         failures.merge(
             nodeId,
             new FailedRecovery(
@@ -87,7 +88,6 @@ public final class FullDiskCheck {
   }
 
   private void checkRecovery(ClusterNode node, Incarnation incarnation, FailedRecovery failure) {
-    group.getValidator().recordPrecondition(Precondition.RECOVERY_AFTER_FULL_DISK);
     failure.sizesByPath().keySet().removeAll(listSizes(incarnation).keySet());
     long obsoleteBytes = failure.sizesByPath().values().stream().mapToLong(Long::longValue).sum();
     long requiredBytes = Math.max(failure.requiredBytes(), writtenBytes[node.getId()]);
