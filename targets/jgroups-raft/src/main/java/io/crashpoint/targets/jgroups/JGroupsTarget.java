@@ -73,6 +73,12 @@ public final class JGroupsTarget implements Target {
     return new SizeLimits(1 << 20, 8 << 20, 8 << 20, 2100, 256);
   }
 
+  /** The library limits the number of pending commands, and not their size. */
+  @Override
+  public int getAcceptedCommandBytes() {
+    return getSizeLimits().maxCommandBytes();
+  }
+
   @Override
   public Set<String> getChangeableSettings() {
     return Set.of("snapshot.interval", "max_log_cache_size", "processing_queue_max_size");
