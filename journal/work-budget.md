@@ -1,5 +1,7 @@
 # Runs that do not end
 
+The throttles and the loop grants below were later replaced: see [one wait](one-wait.md) and [long loops](long-loops.md).
+
 ## The problem
 
 Every wait has a bound in virtual time, and three runs still took many minutes: a SOFAJRaft follower downloaded 20 MB about 3,000 times,

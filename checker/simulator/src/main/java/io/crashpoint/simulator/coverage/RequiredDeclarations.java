@@ -79,8 +79,7 @@ final class RequiredDeclarations {
                   ClaimLevel.LEADERS, Capability.STEADY_STATE, Capability.LEADERSHIP_TRANSFER);
           case IDLE_VOTER_CHANGE -> listMissing(ClaimLevel.VOTERS, Capability.STEADY_STATE);
           case PROMOTION -> listMissing(ClaimLevel.LOG, Capability.CATCH_UP_BEFORE_PROMOTION);
-          case RECOVERY_ON_FULL_DISK ->
-              listUnless(declaresFreedSpace(), "freesSpaceBeforeWriting");
+          case RECOVERY_ON_FULL_DISK -> listUnless(declaresFreedSpace(), "freesSpaceBeforeWriting");
           case JOINT_EXIT -> listMissing(Capability.AUTOMATIC_JOINT_EXIT);
           case CLOSED_DELETED_FILES -> listMissing(Capability.CLOSES_DELETED_FILES);
           case RECOVERY_AFTER_SNAPSHOT_REQUEST -> listMissing(Capability.DURABLE_SNAPSHOT_REQUESTS);
