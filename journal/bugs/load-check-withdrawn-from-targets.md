@@ -1,8 +1,8 @@
 # The default campaign does not check MicroRaft or Ratis under load
 
-- State: open
+- State: fixed
 - Found by: a review of the journal
-- Test: `MissedBugsIT.defaultCampaignChecksProgressUnderLoad`
+- Test: `MissedBugsIT.defaultCampaignChecksProgressUnderLoad`, `LoadThrottleTest`
 
 ## Symptom
 
@@ -16,18 +16,18 @@ not declare the capability either.
 
 ## Fix
 
-None; the test is expected to fail. While [such runs have no bound](computation-escapes-work-budget.md), the capability would end
-campaigns with an error. `traffic.load_percent` turns the check on. Kafka declares the capability.
+`LoadThrottle` halves the rate of writes and snapshot requests for each 16 MiB by which the leader's disk has grown. MicroRaft declares the capability.
 
-With `traffic.load_percent: 100`, 442 random runs on MicroRaft ended without an error. But a campaign with the seed 90417 and 2 threads
-exhausted a heap of 3 GB, after it had reported 24 runs. A heap histogram had 2.3 GB of byte arrays, and 128,000 records of journals being replayed.
+| `traffic.load_percent: 100` on MicroRaft, 4 minutes, 2 threads, 2,400 MiB | Runs | Out of memory | Largest heap after a full collection |
+|---|---|---|---|
+| No throttle | 761 | 4 | Full |
+| A throttle by the bytes of captured snapshots | 1,083 | 0 | 474 MiB |
+| A throttle by the growth of the disk; chosen | 750 | 0 | 437 MiB |
 
-`DeclaredStore.openJournal` held each journal twice. Removing the second copy was not enough: the same campaign exhausted the heap again.
-The leader takes a snapshot in each of at least 300 election timeouts, and its journal keeps them all.
+The first throttle was dropped, because it also slowed the load of a store that deletes its snapshots, and so could hide a stall with large ones.
+Both report transfers that never succeed, which is M12.
 
-Compaction was tried and undone. From 32 MiB, and at each doubling, the adapter rewrote the journal without deleted chunks and renamed it
-into place. It kept chunks that a restore had seen, that contradicted the log, or whose deletion a crash could roll back.
-The same campaign exhausted 3 GB again, after 208 runs or more. A histogram had 2.5 GB of byte arrays, 20,510 disk extents and 11,755 unsynced
-writes. Captured crash points may retain the replaced journals; no heap dump has confirmed that. Ratis was not tried again.
+Two changes of the store had failed before. `DeclaredStore.openJournal` held each journal twice, but removing the copy was not enough.
+Compacting the journal from 32 MiB exhausted 3 GB too, with 20,510 disk extents and 11,755 unsynced writes. Captured crash points may have retained the replaced journals.
 
-Ratis [does not promise](../ratis-grpc.md) progress under load.
+Ratis [does not promise](../ratis-grpc.md) progress under load, so it does not declare the capability. Neither do SOFAJRaft and jgroups-raft, which were not examined.

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import io.crashpoint.triage.finding.Cause;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +42,38 @@ class KafkaIT {
   @AfterAll
   static void closeBuild() {
     build.close();
+  }
+
+  @Test
+  void recordsMayBeReadAndSentAfterTheLeaderHasSteppedDown() {
+    String script =
+        "{cluster: {voters: 5}, library: {file_send_delay_percent: 95, controller.quorum.append.linger.ms: 0},"
+            + " steps: [{elect: A}, {write: 2}, {wait: 1s}, {burst: {count: 1, nodes: A}}, {wait: 5ms}, {transfer: B}, {wait: 1s}]}";
+    List<Event> leaderEvents = new ArrayList<>();
+
+    RunOutcome outcome =
+        Simulation.runScenario(
+            build.target(),
+            build.createScenario(ConfigReader.parse("test", script)),
+            new RunListener() {
+              @Override
+              public void onEvent(
+                  long timeMicros, int node, int incarnation, long sequence, Event event) {
+                if (node == 0) {
+                  leaderEvents.add(event);
+                }
+              }
+            });
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(
+            leaderEvents.stream()
+                .dropWhile(event -> !(event instanceof Event.SteppedDown))
+                .takeWhile(event -> !(event instanceof Event.BecameLeader)))
+        .anyMatch(
+            event ->
+                event instanceof Event.MessageSent sent
+                    && sent.message().kind() == Message.Kind.APPEND_REQUEST);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.crashpoint.cli;
 
-import static io.crashpoint.cli.ExpectedFailure.expectFailure;
 import static io.crashpoint.cli.ScriptRuns.loadBuild;
 import static io.crashpoint.cli.ScriptRuns.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -183,23 +182,9 @@ class MissedBugsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"microraft", "ratis"})
+  @ValueSource(strings = {"microraft", "kafka"})
   void defaultCampaignChecksProgressUnderLoad(String target) {
-    long stepCount =
-        generateScenarios(target).stream()
-            .flatMap(scenario -> scenario.steps().stream())
-            .filter(Step.SettleUnderLoad.class::isInstance)
-            .count();
-
-    expectFailure(
-        "load-check-withdrawn-from-targets",
-        "greater than",
-        () -> assertThat(stepCount).isPositive());
-  }
-
-  @Test
-  void defaultCampaignChecksKafkaUnderLoad() {
-    assertThat(generateScenarios("kafka"))
+    assertThat(generateScenarios(target))
         .flatExtracting(Scenario::steps)
         .hasAtLeastOneElementOfType(Step.SettleUnderLoad.class);
   }

@@ -2,6 +2,7 @@ package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -11,6 +12,7 @@ import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.simulator.workload.LoadThrottle;
 import io.crashpoint.simulator.workload.PacedWriter;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
@@ -47,6 +49,7 @@ public final class LoadCheck {
   private final TraceValidator validator;
   private final EventQueue queue;
   private final int[] installCounts;
+  private final LoadThrottle throttle;
   private final ArrayDeque<Acknowledgement> acknowledgements = new ArrayDeque<>();
   private final long startIndex;
 
@@ -67,6 +70,7 @@ public final class LoadCheck {
     this.recorder = recorder;
     validator = group.getValidator();
     queue = context.queue();
+    throttle = new LoadThrottle(context.getSetting(ClusterSettings.SNAPSHOT_BYTES));
     installCounts = new int[cluster.getNodes().size()];
     startIndex = validator.getSavedIndex();
   }
@@ -145,13 +149,16 @@ public final class LoadCheck {
     if (leader == null) {
       return;
     }
-    writer.writeIfDue(leader);
+    boolean admitted = throttle.admitInterval(leader.measureUsage().byteCount());
+    if (admitted) {
+      writer.writeIfDue(leader);
+    }
     if (!areVotersCommitted(voters)) {
       long nextVoters =
           request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
       group.getMembershipRequests().changeVoters(nextVoters);
     }
-    if (queue.getNowMicros() >= nextSnapshotMicros) {
+    if (admitted && queue.getNowMicros() >= nextSnapshotMicros) {
       nextSnapshotMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
       group.submitCall(leader, TargetNode::requestSnapshot);
     }

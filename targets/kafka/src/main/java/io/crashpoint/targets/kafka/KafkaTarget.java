@@ -99,6 +99,8 @@ public final class KafkaTarget implements Target {
             List.of("true", "false", "false", "false"),
             KafkaSettings.DISCONNECTS,
             List.of("false", "true"),
+            KafkaSettings.FILE_SEND_DELAY,
+            List.of("0", "0", "0", "75"),
             KafkaSettings.APPLY_IN_LISTENER,
             List.of("false", "false", "false", "true")));
   }

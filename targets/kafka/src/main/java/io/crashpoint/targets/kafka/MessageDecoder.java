@@ -52,6 +52,9 @@ final class MessageDecoder {
       int epoch = fetch.currentLeader().leaderEpoch();
       Message message =
           fetch.errorCode() == 0 ? new Message(Kind.HEARTBEAT, epoch, 0, 0, false) : OTHER;
+      if (!RecordCodec.areBatchesValid((Records) fetch.records())) {
+        return OTHER;
+      }
       for (RecordBatch batch : ((Records) fetch.records()).batches()) {
         message =
             new Message(

@@ -76,9 +76,12 @@ final class ObservedLog implements RaftLog {
 
   @Override
   public LogAppendInfo appendAsFollower(Records records, int epoch) {
-    // The log throws on records that it already holds, and appends none of them.
+    // The log throws on records that are corrupt or that it already holds, and appends none of
+    // them.
     Iterator<? extends RecordBatch> batches = records.batches().iterator();
-    if (batches.hasNext() && batches.next().baseOffset() >= endOffset().offset()) {
+    if (RecordCodec.areBatchesValid(records)
+        && batches.hasNext()
+        && batches.next().baseOffset() >= endOffset().offset()) {
       reportAppends(records, epoch, lastFetchedEpoch());
     }
     return log.appendAsFollower(records, epoch);

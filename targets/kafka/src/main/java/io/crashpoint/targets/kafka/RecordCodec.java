@@ -7,6 +7,7 @@ import io.crashpoint.trace.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.message.VotersRecord;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.protocol.Readable;
@@ -44,6 +45,16 @@ final class RecordCodec {
       };
 
   private RecordCodec() {}
+
+  /** Returns false for bytes that were read from a file range after the log had rewritten it. */
+  static boolean areBatchesValid(Records records) {
+    try {
+      records.batches().forEach(RecordBatch::ensureValid);
+      return true;
+    } catch (KafkaException exception) {
+      return false;
+    }
+  }
 
   static List<LogEntry> decodeEntries(RecordBatch batch) {
     List<LogEntry> entries = new ArrayList<>();

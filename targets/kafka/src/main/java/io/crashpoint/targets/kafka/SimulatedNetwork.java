@@ -5,8 +5,11 @@ import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -36,6 +39,9 @@ final class SimulatedNetwork implements NetworkChannel {
   private final NodeEnvironment environment;
   private final Runnable beforeSend;
   private int correlationId;
+
+  /** By receiver, the time in milliseconds from which a response may be delayed again. */
+  private final Map<Integer, Long> nextDelayTimes = new HashMap<>();
 
   /** What the bootstrap address resolves to: the first voters and every node that has called. */
   private long bootstrapNodes;
@@ -131,7 +137,7 @@ final class SimulatedNetwork implements NetworkChannel {
       return;
     }
     submitRequest(client, data)
-        .thenAccept(response -> sendResponse(sender, request, response.data()))
+        .thenAccept(response -> queueResponse(sender, request, response.data()))
         .exceptionally(
             failure -> {
               if (environment.getSettings().isLibraryEnabled(KafkaSettings.STOP_AT_REQUEST_ERROR)) {
@@ -157,6 +163,35 @@ final class SimulatedNetwork implements NetworkChannel {
             request.highestSupportedVersion(),
             request,
             Time.SYSTEM.milliseconds()));
+  }
+
+  /**
+   * A network thread sends records straight from their file, which the client may have truncated
+   * and rewritten since it answered. Delays for one receiver are a heartbeat interval apart, so
+   * that it still catches up in time.
+   */
+  private void queueResponse(int receiver, Request request, ApiMessage response) {
+    int maxDelayMillis =
+        Math.toIntExact(
+            TimeUnit.NANOSECONDS.toMillis(
+                environment.getSettings().getLibraryDelayNanos(KafkaSettings.FILE_SEND_DELAY)));
+    if (maxDelayMillis > 0
+        && response instanceof FetchResponseData fetch
+        && fetch.responses().get(0).partitions().get(0).records() instanceof FileRecords file
+        && file.sizeInBytes() > 0
+        && environment.getTimeMillis() >= nextDelayTimes.getOrDefault(receiver, Long.MIN_VALUE)) {
+      int delayMillis = environment.getRandom().nextInt(maxDelayMillis + 1);
+      nextDelayTimes.put(
+          receiver,
+          environment.getTimeMillis()
+              + delayMillis
+              + environment.getSettings().heartbeatIntervalMillis());
+      environment
+          .getProtocolExecutor()
+          .schedule(() -> sendResponse(receiver, request, response), delayMillis);
+    } else {
+      sendResponse(receiver, request, response);
+    }
   }
 
   /** A {@code response} that cannot be serialized throws. */

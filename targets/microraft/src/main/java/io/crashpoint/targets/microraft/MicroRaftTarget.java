@@ -42,6 +42,7 @@ public final class MicroRaftTarget implements Target {
         Capability.SMALL_GROUPS,
         Capability.LEARNERS,
         Capability.BOUNDED_LOG,
+        Capability.PROGRESS_UNDER_LOAD,
         Capability.PROGRESS_WITH_MAJORITY,
         Capability.STEADY_STATE,
         Capability.STALE_MESSAGES,
