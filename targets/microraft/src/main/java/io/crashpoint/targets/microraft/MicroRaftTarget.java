@@ -66,6 +66,12 @@ public final class MicroRaftTarget implements Target {
     return new SizeLimits(4 << 20, 16 << 20, 4 << 20, 5_000, 1_100);
   }
 
+  /** The library limits the number of pending commands, and not their size. */
+  @Override
+  public int getAcceptedCommandBytes() {
+    return getSizeLimits().maxCommandBytes();
+  }
+
   @Override
   public List<String> getDiskModels() {
     return List.of("process", "linux");
