@@ -52,5 +52,14 @@ The new build found all 40 as `no-progress`, within 6,000 runs, with no inconclu
 
 A Ratis run in which `StateMachineUpdater.run` spins replayed in 13 CPU seconds instead of 301, with the same digest. Kafka's hang K7 took 36 instead of 30.
 
+| Campaign | Result |
+|---|---|
+| The good library, 1,200 runs with each of three seeds, alternately before and after this change | 93, 81 and 102 CPU seconds before; 85, 79 and 101 after. All passed |
+| 37 legal variants, 250 or 400 runs each | No stall and no inconclusive run. Two ended early at a finding of the rule for open files after a stop |
+| MicroRaft 815 runs, SOFAJRaft 80, Ratis 50, Kafka 41, jgroups-raft 30 | No inconclusive run and no error |
+
+Of the three stalls on Ratis and SOFAJRaft, two also replay on the build before. The third has another schedule there, because the idle check waited longer.
+It has fewer messages than saturate a link; why SOFAJRaft's former leader never campaigns in it was not found.
+
 The idle check now fires on third-party targets. Four findings were read. Two on MicroRaft have a leader whose heartbeat task keeps throwing. The one on Ratis
 also saves no write. On SOFAJRaft the leader refused each request as a concurrent change for 60 s; that breaks the adapter's `STEADY_STATE`, but its cause was not found.
