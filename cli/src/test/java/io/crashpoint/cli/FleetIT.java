@@ -369,9 +369,6 @@ final class FleetIT {
     launcher
         .runCommand("check", "--attach", status.id(), "--output", output, "--coordinator", urls)
         .assertStatus(1);
-    launcher
-        .runCommand("check", "--attach", "0".repeat(12), "--output", output, "--coordinator", urls)
-        .assertStatus(2);
     JsonNode finding = launcher.readSummary(output).get("findings").get(0);
     assertThat(finding.get("replay").asText()).contains(" replay 'a & b/findings/");
     assertThat(directory.resolve(output).resolve("junit.xml"))
@@ -381,6 +378,11 @@ final class FleetIT {
     assertThat(status.progress().findings().get(0))
         .extracting("message", "seed")
         .containsExactly(finding.get("message").asText(), finding.get("seed").asText());
+
+    launcher
+        .runCommand("check", "--attach", "0".repeat(12), "--output", output, "--coordinator", urls)
+        .assertStatus(2);
+    assertThat(launcher.readSummary(output + "/superseded").at("/findings/0")).isEqualTo(finding);
   }
 
   @Test
