@@ -67,6 +67,18 @@ class SocketInterceptionTest {
   }
 
   @Test
+  void escapeWithoutTheSettingNamesIt(@TempDir Path home) throws Exception {
+    try (LoadedTarget plain =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      assertThatThrownBy(
+              () ->
+                  new FixtureNode(1)
+                      .callMethod(plain, "SocketPrograms.runProgram", "exchangeBytes"))
+          .hasMessageContaining("sockets=simulated");
+    }
+  }
+
+  @Test
   void nativeTransportsOfNettyAreDisabled() {
     assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.readNativeTransportSwitch"))
         .isEqualTo("true");

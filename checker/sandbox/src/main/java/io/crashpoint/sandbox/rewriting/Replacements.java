@@ -134,6 +134,10 @@ final class Replacements {
           "java/net/(MulticastSocket\\.<init>|http/HttpClient\\.new)|javax/net/.*\\.create\\w*Socket",
           "java/lang/(ProcessBuilder\\.(start|environment)|Runtime\\.exec)");
 
+  private static final Pattern TCP_CLASSES =
+      Pattern.compile(
+          "java/net/(Server)?Socket|java/nio/channels/((Server)?SocketChannel|Selector|spi/SelectorProvider)");
+
   /** Maps {@code owner.name(descriptor)} of a replacement to that replacement. */
   private static final Map<String, Method> METHODS =
       indexMethods(
@@ -189,6 +193,11 @@ final class Replacements {
       return "; TLS is not simulated, so configure plaintext";
     } else if ((owner + name).matches("java/n.*(Datagram|Multicast).*")) {
       return "; UDP is not simulated, so configure a TCP transport";
+    } else if (TCP_CLASSES.matcher(owner).matches()
+        && !descriptor.contains("ProtocolFamily")
+        && !name.matches("openPipe|inheritedChannel")) {
+      return "; set threads=simulated and sockets=simulated in the adapter's interception.properties,"
+          + " or give the library a transport of the adapter's";
     }
     return THREAD_CALLS.matcher(owner + '.' + name + descriptor).lookingAt()
         ? Escapes.THREAD_ADVICE
