@@ -41,6 +41,15 @@ Both builds ran the same bundles, with `check --threads 1`, at the same time on 
 | `raft` | 400 | 13 | 41.7 | 42.6 |
 | `sofajraft` | 24 | 7 | 48.7 | 48.3 |
 
+That suggested a small cost, so I ran each pair on one core, with 300 runs of `raft` and seeds 24 to 26:
+
+| An event's traces are in | CPU seconds before | After | Cost |
+|---|---|---|---|
+| A `List`, of two classes | 44.1, 44.1, 45.8 | 44.8, 44.6, 46.5 | 1.3% to 1.7% |
+| An array, which I kept | 44.8, 42.7, 44.6 | 45.1, 43.2, 45.0 | 0.7% to 1.2% |
+
+The goal was no cost. These times include the JVM's warm-up, and I did not measure a long campaign.
+
 My first comparison had different digests. Each build used its own `raft` bundle, and the adapter's class file had changed
 with the API; a seed holds a tag of the build id.
 

@@ -72,6 +72,11 @@ Ratis with gRPC first had six findings that did not replay:
 `verify-target` fails on Ratis with gRPC at the snapshot install. The follower rejects every append with the error of an old one,
 which matches finding R21. So CI replays a script instead.
 
+A stall is expensive with gRPC. A later campaign made 21 runs and then spent over 300 CPU seconds in one thread, with the leader
+reloading and sending its entries; I stopped it. A socket write is charged as one event, whatever its size, which may be why
+no budget ended it sooner. In another seed, the state machine's thread spun for over 190 CPU seconds. Both are unexplained, so no
+whole campaign has yet confirmed that every finding on gRPC replays.
+
 ## Elections
 
 `elect` drops messages by kind, so on TCP it only waited. It now holds the bytes of the old leader, and those between other nodes

@@ -6,10 +6,10 @@ import io.crashpoint.simulator.network.TcpTransport;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
-import java.util.List;
 
 /**
  * A process without a replica, on a machine of its own. It has its own disk, threads, connections
@@ -43,7 +43,7 @@ public final class ClientProcess implements IncarnationHost {
 
   @Override
   public void recordProcessEvent(Event event) {
-    recorder.recordEvent(List.of(), id, 1, sequence++, event);
+    recorder.recordEvent(new GroupTrace[0], id, 1, sequence++, event);
   }
 
   @Override

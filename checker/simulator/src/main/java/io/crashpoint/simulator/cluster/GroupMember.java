@@ -12,7 +12,6 @@ import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,7 @@ final class GroupMember implements ReplicaHost {
   private final ConsensusGroup group;
   private final ClusterNode node;
   private final String directoryName;
-  private final List<GroupTrace> traces;
+  private final GroupTrace[] traces;
   private PhaseTracker phases;
   private @Nullable Replica replica;
   private long savedSnapshotCount;
@@ -32,7 +31,7 @@ final class GroupMember implements ReplicaHost {
     this.group = group;
     this.node = node;
     this.directoryName = directoryName;
-    traces = List.of(group.getTrace());
+    traces = new GroupTrace[] {group.getTrace()};
     phases = new PhaseTracker(claimLevel);
   }
 

@@ -66,12 +66,12 @@ public final class Recorder {
    * @param sequence counts all events of the incarnation
    */
   public void recordEvent(
-      List<GroupTrace> eventTraces, int node, int incarnation, long sequence, Event event) {
+      GroupTrace[] eventTraces, int node, int incarnation, long sequence, Event event) {
     if (stopped) {
       return;
     }
     try {
-      if (eventTraces.isEmpty()) {
+      if (eventTraces.length == 0) {
         digest.accept(node, incarnation, sequence, event);
       } else {
         recordInTraces(eventTraces, node, incarnation, sequence, event);
@@ -87,8 +87,8 @@ public final class Recorder {
   }
 
   private void recordInTraces(
-      List<GroupTrace> eventTraces, int node, int incarnation, long sequence, Event event) {
-    GroupTrace first = eventTraces.get(0);
+      GroupTrace[] eventTraces, int node, int incarnation, long sequence, Event event) {
+    GroupTrace first = eventTraces[0];
     TraceValidator validator = first.getValidator();
     RunListener groupListener = first.getGroupId() == 0 ? listener : RunListener.NONE;
     if (event instanceof Event.Recovered recovered) {
@@ -102,18 +102,18 @@ public final class Recorder {
     digest.accept(first.getGroupId() << Short.SIZE | node, incarnation, sequence, event);
     long groupSequence = first.validateEvent(node, incarnation, event);
     // An observer may record a further event, so every model must have this one before.
-    for (int index = 1; index < eventTraces.size(); index++) {
-      eventTraces.get(index).validateEvent(node, incarnation, event);
+    for (int index = 1; index < eventTraces.length; index++) {
+      eventTraces[index].validateEvent(node, incarnation, event);
     }
-    for (int index = 0; index < eventTraces.size(); index++) {
-      eventTraces.get(index).notifyObservers(node, event);
+    for (GroupTrace trace : eventTraces) {
+      trace.notifyObservers(node, event);
     }
     groupListener.onEvent(queue.getNowMicros(), node, incarnation, groupSequence, event);
   }
 
-  private static boolean hasViolation(List<GroupTrace> eventTraces) {
-    for (int index = 0; index < eventTraces.size(); index++) {
-      if (eventTraces.get(index).getValidator().getFirstViolation() != null) {
+  private static boolean hasViolation(GroupTrace[] eventTraces) {
+    for (GroupTrace trace : eventTraces) {
+      if (trace.getValidator().getFirstViolation() != null) {
         return true;
       }
     }
