@@ -41,6 +41,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongConsumer;
 import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -123,11 +124,18 @@ class AttributorTest {
 
   @Test
   void preemptionThatOnlyShiftsTheScheduleIsNoRepair() {
-    Scenario scenario =
-        createScenario("threads: {preemption: starve}\nsteps: [elect, {write: 60}, " + KILL + "]");
-    Set<Long> startTimes = new HashSet<>();
-    runScenario(observeStartTimes(startTimes::add), scenario);
-    long restartMillis = Collections.max(startTimes);
+    String script =
+        "scenario_seed: %s\nthreads: {preemption: %s}\nsteps: [elect, {write: 60}, " + KILL + "]";
+    int seed =
+        IntStream.range(0, 100)
+            .filter(
+                candidate ->
+                    findRestartMillis(createScenario(script.formatted(candidate, "starve")))
+                        != findRestartMillis(createScenario(script.formatted(candidate, "none"))))
+            .findFirst()
+            .orElseThrow();
+    Scenario scenario = createScenario(script.formatted(seed, "starve"));
+    long restartMillis = findRestartMillis(scenario);
     LoadedTarget target =
         observeStartTimes(
             timeMillis -> {
@@ -151,6 +159,12 @@ class AttributorTest {
     assertThat(
             PreemptionTrial.addPreemptions(target, finding, outcome.statistics()).cause().repair())
         .doesNotContain("preemption");
+  }
+
+  private static long findRestartMillis(Scenario scenario) {
+    Set<Long> startTimes = new HashSet<>();
+    runScenario(observeStartTimes(startTimes::add), scenario);
+    return Collections.max(startTimes);
   }
 
   private static LoadedTarget observeStartTimes(LongConsumer observer) {
