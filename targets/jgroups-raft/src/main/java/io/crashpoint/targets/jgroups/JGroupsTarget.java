@@ -49,8 +49,7 @@ public final class JGroupsTarget implements Target {
             Capability.PROGRESS_WITH_MAJORITY,
             Capability.STEADY_STATE,
             Capability.STALE_MESSAGES,
-            Capability.CLOSES_DELETED_FILES,
-            Capability.STOP_ENDS_WORK);
+            Capability.CLOSES_DELETED_FILES);
     if (LibraryRelease.hasMethod(RAFT.class, "getAsync")) {
       capabilities.add(Capability.LINEARIZABLE_READS);
     }
