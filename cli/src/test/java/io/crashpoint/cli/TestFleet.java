@@ -199,7 +199,8 @@ final class TestFleet implements AutoCloseable {
   JsonNode finishAndAuditCampaign(Process check, String... workerNames) throws Exception {
     proxies.forEach(proxy -> proxy.setMode(FaultProxy.Mode.FORWARD));
     Launcher launcher = getLauncher();
-    launcher
+    // A long local campaign refuses the heap of the fleet's processes.
+    new Launcher(directory)
         .runCommand("check", "campaign.yaml", "--output", "local", "--threads", 2)
         .assertStatus(0);
     waitUntil("the campaign ends", () -> !check.isAlive());
