@@ -387,6 +387,7 @@ final class FleetIT {
 
   @Test
   void resumesLocalCampaignAfterKill() throws Exception {
+    fleet.allowLocalCampaigns();
     Launcher launcher = fleet.getLauncher();
     launcher.writeFile("campaign.yaml", TestFleet.SHORT_TASKS);
     Process interrupted =

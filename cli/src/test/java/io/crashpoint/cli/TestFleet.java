@@ -198,6 +198,7 @@ final class TestFleet implements AutoCloseable {
    */
   JsonNode finishAndAuditCampaign(Process check, String... workerNames) throws Exception {
     proxies.forEach(proxy -> proxy.setMode(FaultProxy.Mode.FORWARD));
+    allowLocalCampaigns();
     Launcher launcher = getLauncher();
     // A long local campaign refuses the heap of the fleet's processes.
     new Launcher(directory)
@@ -234,6 +235,14 @@ final class TestFleet implements AutoCloseable {
 
   String readLog(String logName) throws IOException {
     return Files.readString(directory.resolve(logName + ".log"));
+  }
+
+  /**
+   * Later commands get the heap that a check needs to make runs itself, and a fleet's client does
+   * not.
+   */
+  void allowLocalCampaigns() {
+    environment.put("JAVA_OPTS", "-Xmx800m -XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
   }
 
   Launcher getLauncher() {
