@@ -36,5 +36,9 @@ and let one new worker with one core make the last merge. The machine was overlo
 | 700 | 0.8 MB | 14 s (before: none) | 23 s | 0.5 MB |
 | 5,000 | 6.0 MB | 30 s | 61 s | 2.9 MB, which Chromium shows in 0.74, 0.77 and 0.90 s |
 
+I also copied the findings in a live campaign on two workers, as its time limit passed. With 5,005 findings it had its verdict 54 s after the limit,
+and `check` had written all files after 120 s. Ordinary merges took 1.5 to 3.4 s. The last took 42 s, so a second worker repeated it in vain.
+Shrinking had nearly ended at that limit; a finding that is new in the last seconds adds its own shrinking.
+
 The copies share their artifacts, so the coordinator served them from its cache.
 The state still holds each finding's cause and file, and every merge rewrites it. A result may have 32 MiB, so about 25,000 such findings would fail a campaign.
