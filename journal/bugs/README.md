@@ -4,56 +4,16 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [A handled stack overflow in a thread with a stack of 2 MiB is an escape](caught-stack-overflow-is-escape.md) | open | `known-bugs/caught-stack-overflow-is-escape/repro` |
-| [Closing a channel and its input stream blocks the run](channel-close-blocks-channel-input.md) | open | `known-bugs/channel-close-blocks-channel-input/repro` |
-| [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | open | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
-| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | open | `InterceptionTest.failsToChargeLoopInJdkBecauseOfOpenBug`, `failsToChargeCopiesBecauseOfOpenBug` |
-| [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | open | `ThreadedTargetsIT.electsNamedNodeOfJGroupsRaftWithEveryTiming` |
-| [A voter change that drops a learner passes](dropped-learner-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
-| [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | open | `known-bugs/early-jvm-exit-keeps-old-pass/repro`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
-| [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | open | `known-bugs/environment-variable-breaks-replay/repro` |
-| [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | open | `AbandonedBranchTest.laterRestoreOutranksEarlierRestoreAfterFastClock` |
-| [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | open | `known-bugs/foreign-directory-without-cluster-id-joins/repro` |
-| [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | open | `RestoredMajorityTest.formerOnlyVoterWaitsForNewestBackupThatListsItAsLearner` |
 | [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | open | `StoreRewindCheck.rewindsOrFreesSpaceForClone`, an expected failure |
-| [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | open | `known-bugs/late-newest-backup-is-discarded/repro` |
-| [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | open | `RestoredMajorityTest.onlyVoterServesAfterRestartBesideTrustedLearner` |
-| [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | open | `RealJvmComparisonTest.failsToVaryHashCodeOfEnumBecauseOfOpenBug` |
-| [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad` |
-| [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`; for the fixed part, `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
-| [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | open | `known-bugs/map-busy-wait-takes-minutes/repro` |
-| [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | open | `SignatureIT.twoBugsHaveTwoSignatures` |
-| [A muted bug returns under another signature](muted-bug-returns-as-new.md) | open | `SignatureIT.oneBugHasOneSignature` |
-| [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | open | `known-bugs/old-copy-leads-with-emptied-removed-node/repro` |
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
-| [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | none, because the seeds are lost |
-| [Further planted bugs pass the default campaign](planted-bugs-survive.md) | open | `MissedBugsIT.reportsTriggeredMutant`, for the files that a stop leaves open |
+| [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | `MergeTest` for the stalls; none for the lost write, whose seed and build are lost |
 | [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | open | `StoreCloneCheck.omitsEarlierLogFromCloneSize` |
-| [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, `failsToRepeatOrderOfPropertiesBecauseOfOpenBug` |
-| [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedOnlyVoter`, `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedMajority` |
-| [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | open | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartOfItsLearner` |
-| [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | open | `AbandonedBranchTest.majorityFromTwoBranchesServes` |
-| [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | open | `known-bugs/restored-memory-image-stays-confirmed/repro` |
-| [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | open | `known-bugs/retimed-finding-replays-as-pass/repro`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
-| [A workload that sets a factory for sockets, content handlers or JNDI does not load](second-loader-repeats-rare-factory.md) | open | `known-bugs/second-loader-repeats-rare-factory/repro` |
+| [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
-| [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | open | `known-bugs/slow-follower-disk-stops-writes/repro` |
-| [A slow leak passes](small-leaks-pass.md) | open | `MissedBugsIT.reportsLeakOfOneFileInTwoRepetitions` |
-| [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | open | `MissedBugsIT.reportsTriggeredMutant` |
-| [`--restored` is forgotten after a storage error](storage-error-forgets-restored-mode.md) | open | `CopyDetectorTest.keepsRestoredOptionAfterWriteError` |
-| [A leader that wrongly refuses a size near an undeclared limit passes](successor-margin-hides-refused-size.md) | open | `known-bugs/successor-margin-hides-refused-size/repro` |
-| [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | open | `known-bugs/sweep-depends-on-restart-timing/repro` |
-| [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | open | none, because the correct behaviour is unknown |
-| [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | open | `known-bugs/trusted-undetected-copy-loses-writes/repro` |
 | [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | open | `StoreRewindCheck.rewindsOneOfTwoDivergedMembers`, an expected failure |
-| [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | open | `known-bugs/undetected-copy-of-only-voter-leads-alone/repro` |
 | [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
-| [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | open | `known-bugs/unfillable-gap-passes/repro` |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
-| [`validate` blames the server after an unannounced restore of its storage and its trace](volume-snapshot-with-trace-false-alarm.md) | open | `known-bugs/volume-snapshot-with-trace-false-alarm/repro` |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
@@ -64,17 +24,17 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [`fleet audit` refused a log of 0.2.0 with a retried batch](audit-rejects-acknowledgement-log-of-0.2.0.md) | fixed | `AcknowledgementTest.readsRetriedBatchOfVersion1` |
 | [`fleet audit` missed a conflict after the verdict](audit-skips-late-conflict.md) | fixed | `CoordinatorTest.auditFindsLostAndDoubleCountedResults` |
-| [Restoring one node made the two running voters lost](backup-after-restore-point-makes-majority-lost.md) | fixed | `AbandonedBranchTest.stampsOfAbandonedBranchMakeNoVoterLost` |
-| [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | `AbandonedBranchTest.laterRestoreOutranksEarlierRestore`, `restoreWithoutTrustedElectionOutranksAbandonedBranch` |
+| [Restoring one node made the two running voters lost](backup-after-restore-point-makes-majority-lost.md) | fixed | None; the code is [deleted](../restore.md) |
+| [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | None; the code is [deleted](../restore.md) |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
-| [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | `CopyDetectorTest.savesRestoredOptionUntilConfirmed` |
-| [`--restored --trust-disk` saves nothing if the port cannot be bound](bind-failure-forgets-trusted-restore.md) | fixed | `CopyDetectorTest.savesRestoredOptionUntilConfirmed` |
+| [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | None; the code is [deleted](../restore.md) |
+| [`--restored --trust-disk` saves nothing if the port cannot be bound](bind-failure-forgets-trusted-restore.md) | fixed | None; the code is [deleted](../restore.md) |
 | [`--bisect` without memory marked a good commit as bad](bisect-out-of-memory-reads-as-bad.md) | fixed | `BisectIT.aBuildThatIsMissingOrHasNoMemoryIsSkipped` |
 | [`replay --bisect` called a build good whose run still stalled](bisect-reads-undecided-stall-as-good.md) | fixed | `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
 | [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | fixed | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
-| [A bitwise checksum of a large chunk was a hang](bitwise-checksum-of-chunk-is-hang.md) | fixed | `LoopBudgetTest.loopOverBitsOfUnwrittenDataIsNoHang` |
+| [A bitwise checksum of a large chunk was a hang](bitwise-checksum-of-chunk-is-hang.md) | fixed | `LongLoopTest.budgetIsASettingAndGrowsWithTheData` |
 | [An embedded leader with a blocked state machine kept leading](blocked-state-machine-keeps-leading.md) | fixed | `BacklogTest.leaderWithBlockedStateMachineTransfersLeadership` |
 | [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
 | [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
@@ -89,8 +49,12 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | fixed | `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks` |
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
 | [Every handler called an overriding `getCause`](catch-calls-overridden-get-cause.md) | fixed | `CaughtExceptionTest.handlerCallsNoOverrideOfGetCause` |
+| [A missing `openPackages` is reported as the library's stall](caught-denied-access-becomes-stall.md) | fixed | `NodeThreadsTest.stallAfterACaughtDeniedAccessIsAnErrorThatNamesOpenPackages`, `FailureClassifierTest.linkToAClosedPackageIsAnErrorThatNamesItsRemedy` |
 | [A library without threads could hide an `OutOfMemoryError`](caught-out-of-memory-passes-without-threads.md) | fixed | `SimulationTest.caughtOutOfMemoryErrorEndsRunOfTargetWithoutThreads` |
+| [A handled stack overflow in a thread with a stack of 2 MiB is an escape](caught-stack-overflow-is-escape.md) | fixed | `RealJvmComparisonTest.returnsResultOfRareCall`, `endOfNodeFreesLargeStack` |
+| [Closing a channel and its input stream blocks the run](channel-close-blocks-channel-input.md) | fixed | `RealJvmComparisonTest.awaitsConcurrentCloseOfChannel` |
 | [`check` overwrote the finding file that it was given](check-overwrites-its-input.md) | fixed | `OutputDirectoryTest.keepsAnEditedInputThatANewFindingReplaces` |
+| [Some checks could never fire on the third-party adapters, and counted as passed](checks-that-never-fire-on-adapters.md) | fixed | `RuleCoverageIT` |
 | [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
 | [A pure helper made a class nested in an enum shared](class-nested-in-enum-shares-node-state.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [Clock reads in `forEach` or `removeIf` become a stall](clock-reads-in-for-each-become-stall.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
@@ -99,6 +63,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The settings in `cluster.json` have no defaults](cluster-settings-have-no-defaults.md) | fixed | `ClusterDirectoryTest.appliesDefaultsOfOmittedSettings`, `namesCauseOfInvalidFile` |
 | [The code source had no parent directory](code-source-has-no-parent.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The code source named a jar that did not exist](code-source-names-missing-jar.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | fixed | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
 | [Without `step`, a commit after `stepped_down` needed no quorum](commit-after-step-down-passes-without-steps.md) | fixed | `LeadershipEndTest` |
 | [A common comparator made all nodes share an unrelated field](comparator-links-field-with-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [A comparator over an enum's registry reads an empty copy](comparator-reads-empty-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `compareByRegistry` and `sortSetByRegistry` |
@@ -131,25 +96,32 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`postgres.damaged` was deleted although the clone fitted](damaged-directory-deleted-despite-space.md) | fixed | `StoreCloneCheck.countsPartialCloneAsAvailableSpace` |
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
 | [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
-| [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVoterOrLearnerIsAbandoned` |
+| [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVotersOrLearnerIsAbandoned` |
+| [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | fixed | `ThreadedTargetsIT.decidesARunInWhichElectStallsJGroupsRaft` |
 | [The deciding case passed a library that serves during its recovery](deciding-case-passes-service-during-recovery.md) | fixed | `DecidingCaseIT.mutantIsCaughtWithAnotherTiming` |
+| [A kill inside the destruction of SOFAJRaft's log passed](declared-destruction-hides-crash-window.md) | fixed | `ShippedFindingsIT.showsTheViolationThatItsCommentExpects`, with `sofajraft-s32-kill-during-log-reset.yaml` |
 | [`DeclaredStore` lost flushed calls after a failed sync](declared-store-drops-flushed-calls.md) | fixed | `DeclaredStoreTest.keepsACallThatIsFlushedAfterAFailure` |
 | [With a long log retention, a leader that refuses every large command passed](default-retention-hides-refused-size.md) | fixed | `MissedBugsIT.reportsRefusedSizeWithLongRetention` |
 | [Rewriting changed the default `serialVersionUID`](default-serial-version-hides-upgrade-bug.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
 | [A deposed leader confirmed outdated voters](deposed-leader-confirms-stale-voters.md) | fixed | `RequestOutcomeTest.deposedLeaderDoesNotConfirmItsConfiguration` |
-| [A learner's newest backup was discarded if it was deposed before its first commit](deposed-learner-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsLearnerIsDeposed` |
-| [A pause of the only voter discards its learner's newer backup](deposed-learner-of-only-voter-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfLearnerOfOnlyVoterIsDeposed` |
-| [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItIsDeposedBeforeItsFirstCommit` |
+| [A learner's newest backup was discarded if it was deposed before its first commit](deposed-learner-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A pause of the only voter discards its learner's newer backup](deposed-learner-of-only-voter-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
+| [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
+| [Full-size Ratis exceeded a worker's memory](direct-buffers-exceed-worker-memory.md) | fixed | `FleetTest.failsOnlyTaskWhoseMemoryOutsideHeapExceedsLimit`, `DirectMemoryCollectorTest` |
 | [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |
 | [A disk stall in a fault cycle was reported as a leak](disk-stall-in-cycle-reported-as-leak.md) | fixed | `LivenessCheckIT.diskStallInACycleIsNoLeak` |
 | [Below claim level `log`, a second vote after a replaced disk passed](double-vote-after-lost-disk-passes-below-log.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteWithoutALogUnlessALaterEntryMayBeSaved` |
 | [A jar that took over 60 s never arrived](download-restarts-every-minute.md) | fixed | `HttpTransferTest.outlastsTimeoutWhileBytesArrive` |
 | [Time without any execution used up the time limit](downtime-consumes-time-limit.md) | fixed | `WorkerFailureTest.countsNoTimeOfOutageOrSilentWorkerOrWaitingTask` |
 | [A workload that uses `DriverManager` does not replay](driver-manager-breaks-replay.md) | fixed | `WorkloadIT.passesWorkloadThatFindsDriverThroughDriverManager` |
+| [A voter change that drops a learner passes](dropped-learner-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [One `DSYNC` write made the whole file durable](dsync-write-syncs-whole-file.md) | fixed | `SynchronousWriteTest.syncsOnlyItsOwnPages` |
+| [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | fixed | `FailureStatusIT.aMissingJavaLeavesNoEarlierPass`, `OutputReuseIT.aCheckoutThatDoesNotBuildSupersedesTheReport`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
+| [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | fixed | `VoterChangeProgressIT.reportsPromotionBeforeCatchUp` |
+| [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
 | [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
@@ -157,6 +129,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [All nodes share an unrelated field beside an enum's registry](enum-registry-shares-unrelated-field.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, `reportsEscapeIfHelperOfInitializerUsesRegistry` |
 | [A view of an enum's registry was empty](enum-registry-view-is-empty.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
+| [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | fixed | `EnvironmentTest` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
@@ -166,12 +139,15 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--fail-fast` dropped an ongoing finding from the baseline](fail-fast-drops-ongoing-finding.md) | fixed | `BaselineChainIT.failFastKeepsAnOngoingFindingBesideANewOne` |
 | [A campaign lost its directory between its two JVMs](fail-fast-releases-output-lock.md) | fixed | `FailureStatusIT.aReservedOutputDirectoryRefusesAnotherCampaign` |
 | [`--fail-fast` ended before the reruns](fail-fast-skips-reruns.md) | fixed | `BaselineChainIT.failFastWaitsForTheReruns` |
+| [A failed `assert` passes, even with `-ea`](failed-assertion-passes.md) | fixed | `AssertionIT`, `ConfigReaderTest.onlyEarlierFindingRunsWithoutAssertions` |
 | [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
 | [`postgres.damaged` left no space for the clone](failed-rewind-fills-disk.md) | fixed | `StoreCloneCheck.deletesDamagedDirectoryOnFullDisk` |
+| [A library that publishes a snapshot after its source failed passes](failed-snapshot-source-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`, `failsTheStateMachineAtEachCall` |
 | [A failed start replaced a baseline in `previous/`](failed-start-replaces-baseline-in-previous.md) | fixed | `OutputReuseIT.aFailureMovesNothingThatTheCommandWouldKeep` |
 | [A failed start replaced saved findings in `previous/`](failed-start-replaces-saved-findings-in-previous.md) | fixed | `OutputReuseIT.refusesAnInputThatAFailedCommandHasReplaced` |
+| [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
@@ -184,8 +160,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [etcd found no quorum from old or empty disks](force-store-start-fails-with-old-or-empty-disk.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted`, `startsFromBackupsOfOneMemberAtATime` |
 | [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
 | [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
-| [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.ignoresEntriesOfAnotherClusterWithoutClusterId`, `DirectoryQuarantineTest` |
-| [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | `OnlyVoterTest.laggingFormerLeaderLearnsOfForwardedChange` |
+| [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
+| [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
+| [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.excusesASecondVoteOnlyIfTheCandidateMayHaveAPair` |
 | [A node that was ever one of two voters could vote twice after a lost disk](former-pair-excuses-double-vote.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteAfterAPairHasGrown` |
 | [Below `log`, a former pair of voters excused a second vote](former-pair-excuses-restarted-candidate.md) | fixed | `LostDiskVoteTest.judgesARestartedCandidateByItsRecoveredVoters` |
@@ -193,9 +171,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A hash collision after the end of a file was a violation](forwarded-collision-false-alarm.md) | fixed | `HashCollisionTest.leavesARefusalUndecidedIfAForwardedCallFollowsTheEndOfAFile` |
 | [A listener on the leader's address got the token](forwarded-request-exposes-token.md) | fixed | `LeaderForwarderTest.listenerThatReplacesLeaderGetsNoTokenAndCannotAnswer`, `HttpConnectionTest.requestProofExpiresWithPeerConnection` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | fixed | `RealJvmComparisonTest.overwritesFreedBuffersWithConstant` |
+| [One frozen executor held a campaign, or spoiled its verdict](frozen-executor-holds-campaign.md) | fixed | `StalledTasksTest` |
 | [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
 | [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
-| [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfAllVotersAreTrusted`, `newestRunningBackupWinsIfItsNodeWasAddedLater` |
+| [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A future of the JDK hid an `OutOfMemoryError`](future-hides-out-of-memory.md) | fixed | `CaughtExceptionTest.reportsOutOfMemoryErrorThatFutureCatches` |
 | [A gap before the first entry turned off the quorum rule for a term](gap-before-first-entry-disables-quorum.md) | fixed | `SingleGapTest.checksQuorumsAfterAGapBeforeTheFirstEntry` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
@@ -205,6 +184,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Rewriting makes a large method exceed 64 KiB](guards-make-method-too-large.md) | fixed | `LargeMethodTest` |
 | [The search crashed nodes with `faults.crashes: 0`](guided-runs-ignore-zero-crashes.md) | fixed | `RequiredRunsTest.zeroCrashesTurnGuidedCrashesOff`, `GivenSettingsTest.noStepHasAFaultWhoseCountIsZero` |
 | [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
+| [A harmless caught exception becomes the cause of a stall](harmless-exception-names-stall.md) | fixed | `NodeThreadsTest.stallNamesNoExceptionAfterWhichItsThreadContinued`, `stallOfReplicationNamesNoExceptionThatAFollowerOutlived` |
 | [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
 | [`HEAD` requests skipped the health check and the token](head-request-skips-health-and-token.md) | fixed | `CoordinatorTest.answersHeadRequestsLikeGet` |
 | [The thread count ignored the heap that long runs need](heap-estimate-ignores-operations.md) | fixed | `OperationHeapTest`, `FailureStatusIT.refusesMoreOperationsThanTheHeapHolds` |
@@ -225,6 +205,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Idle forwarding connections use up the leader's limit](idle-forwarding-connections-block-leader.md) | fixed | `HttpApiIT.leavesConnectionsOfLeaderFreeAfterForwardedBurst` |
 | [The stub management beans failed a correct library](idle-management-beans-fail-correct-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The idle timeout closes a connection during an upload](idle-timeout-closes-active-upload.md) | fixed | `HttpConnectionTest.restartsTimeoutWhenUploadBegins` |
+| [The check of a voter change in an idle cluster cannot fire](idle-voter-change-check-cannot-fire.md) | fixed | `IdleVoterChangeCheckTest.ignoredChangeIsAViolationWhateverAnIdleNodeSends` |
 | [`validate` took quadratic time in ignored vote requests](ignored-vote-requests-quadratic.md) | fixed | `ValidationWorkTest.allocatesLinearlyInIgnoredVoteRequests` |
 | [A violation at a recovery without `crashed` became a pass](implied-crash-discards-recovery-violation.md) | fixed | `IncarnationEndTest.passesNoViolationAtARecoveryWithoutACrashRecord` |
 | [A torn copy that was restored in place was started](in-place-restore-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
@@ -261,22 +242,29 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A kill split the baseline between two directories](kill-splits-baseline.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A killed monitor of a store member was never restarted](killed-monitor-is-not-restarted.md) | fixed | `StoreFailoverCheck.electsPrimaryAfterMonitorsAreKilled` |
 | [A killed child JVM removed a finding](killed-replay-jvm-drops-finding.md) | fixed | `CheckedInputsIT.aKilledChildJvmIsReplaced`, `BaselineChainIT.noFailedTaskRemovesAFinding` |
-| [A file copy of a former only voter leads beside the grown group](l1-old-only-voter-leads-alone.md) | fixed | `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest` |
-| [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfFormerOnlyVoterNeitherLeadsNorIsTrusted`, `CopyDetectorTest.treatsCopyAsRestoredUntilConfirmed` |
+| [A file copy of a former only voter leads beside the grown group](l1-old-only-voter-leads-alone.md) | fixed | `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest` |
+| [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest.marksCopyAsLostOnce` |
 | [A failed run lost the other runs of its task](l6-failed-task-loses-violations.md) | fixed | `FleetTaskRunnerIT.aFailedRunCostsNoOtherRun`, `FleetTest.completesTaskWithoutStepThatEndsItsJvm`, `LedgerTest.retriesFailureOnOtherWorkerAndFinallyAlone` |
 | [A restored ledger went unnoticed after the workers restarted](l7-restored-ledger-unnoticed.md) | fixed | `FleetTest.noticesRestoredLedgerAfterWorkerRestart`, `WorkerFailureTest.noticesRestoredLedgerThatHasCountedPastLostRevision` |
 | [A lambda over an enum's registry was an escape](lambda-over-enum-registry-is-escape.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `addBesideLambda` |
 | [A lambda does not initialize its interface](lambda-skips-interface-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm`, with `initializeInterfaceOfLambda` |
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
+| [Values of 1 MB exhausted a worker's heap](large-values-exhaust-the-heap.md) | fixed | `CommandSizesTest.onlyAGeneratedRunLimitsItsLargeValues`, `OperationHeapTest.largeValuesLimitTheThreadCount` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
+| [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
+| [A guided run missed its addressed fault](later-step-changes-earlier-trace.md) | fixed | `GuidedRunTest`, `ArchitectureIT.simulatorDoesNotReadLaterSteps` |
 | [A follower that stored its leader in place of its vote got `double-vote`](leader-stored-in-place-of-vote.md) | fixed | `ModelSearchTest.keepsThePromisesWhenALeaderReplacesAVote`, `LegalBehaviourTest` |
 | [Without `step`, a leader that recorded no election passed](leader-without-election-passes-without-steps.md) | fixed | `UnorderedQuorumTest.checksAnElectionThatOnlyAnEntryShows` |
 | [Without `step`, the end of a file excused a commit that no leader made](leaderless-term-excuses-commit.md) | fixed | `LeadershipEndTest.passesNoCommitInATermWithoutALeader`, `LeadershipEndTest.acceptsACommitPastTheLeadersFileOnlyIfAMessageCanCarryIt` |
+| [The search seldom combines latent damage with a fault cycle](leak-after-damage-seldom-found.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`; `GeneratedFaultsTest` |
+| [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
+| [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
 | [A node that was restored with its trace from a live backup repeated an incarnation](live-backup-repeats-incarnation.md) | fixed | `TraceFileTest.advancesIncarnationAfterLiveBackup`, `ClockIncarnationTest.acceptsARolledBackDisk` |
 | [A file copy of a running 0.3.0 store was trusted](live-copy-of-earlier-store-is-trusted.md) | fixed | `StoreRestoreCheck.suspectsOnlyCopiesOfCrashedServerWithoutIdentity` |
 | [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | fixed | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad`, `LoadThrottleTest` |
 | [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
@@ -285,6 +273,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A log quota that one snapshot request did not free got `no-progress`](log-quota-still-gets-no-progress.md) | fixed | `MissedBugsIT.acceptsQuotaThatCountsEntriesRetainedBehindASnapshot` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
+| [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | fixed | `LongLoopTest.loopThatEndsPasses`, `scriptedStepOutlastsALoopThatEnds` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | fixed | `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun` |
 | [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
 | [A recovery could lose an entry whose acknowledgement lay in a lost tail](lost-tail-hides-promise-from-later-recovery.md) | fixed | `CausalPromiseTest` |
@@ -292,7 +281,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
 | [`settle_under_load` blamed the bundled library at a low bandwidth](low-bandwidth-load-check-false-alarm.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
+| [A night with about 670 findings had no verdict and no finding files](many-findings-cost-the-verdict.md) | fixed | `CampaignTasksIT.noMergeTransfersTheFilesOfAFinding` |
 | [Requests with many short headers exhausted the heap](many-short-headers-exhaust-heap.md) | fixed | `HttpConnectionTest.limitsHeaderCount` |
+| [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | fixed | `LongLoopTest.loopThatEndsPasses` (`awaitMapValue`, `carryValueWhileWaiting`) |
 | [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [`check --attach` of a campaign of 0.2.0 writes no `summary.json`](migrated-attach-writes-no-summary.md) | fixed | `RegressionScriptsIT` |
 | [A SQLite migration needed twice the documented space](migration-needs-twice-the-ledger-size.md) | fixed | `LedgerFileTest.storesLargeTransactionOnlyOnce` |
@@ -302,23 +293,26 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A thread never got a monitor that its owner kept retaking](monitor-starvation-is-permanent.md) | fixed | `SchedulingTest.waiterGetsLockThatOwnerKeepsRetaking` |
 | [The mute of a carried finding "matched no finding"](mute-of-carried-finding-matches-nothing.md) | fixed | `BaselineChainIT.aMuteMatchesACarriedFinding` |
 | [A muted finding hid a probe's other violation](muted-finding-clears-deferred-violation.md) | fixed | `ViolationReviewTest.confirmsEveryViolationOfOneSymptom` |
+| [Some name lookups reach the host's resolver without an escape](name-lookups-reach-real-resolver.md) | fixed | `NameLookupTest` |
 | [A new bug was counted as ongoing](new-bug-shown-as-ongoing.md) | fixed | `VerdictPropertyTest.ongoingFindingDoesNotHideANewOneOfItsGroup` |
 | [`Channels.newChannel` of a file stream was no `FileChannel`](new-channel-of-file-stream-skips-sync.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
-| [The manual's restore of one node failed on an abandoned backup](newer-backup-never-catches-up.md) | fixed | `AbandonedBranchTest.nodeWithAbandonedSnapshotCatchesUpOnceEmptied` |
-| [A full restore discarded the newest backup if its node was a learner](newest-backup-of-learner-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeIsALearner` |
+| [The manual's restore of one node failed on an abandoned backup](newer-backup-never-catches-up.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A full restore discarded the newest backup if its node was a learner](newest-backup-of-learner-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [Two nodes ran on one directory](no-lock-on-data-directory.md) | fixed | `DirectoryLockTest.refusesSecondNodeInThisProcessAndInAnother` |
 | [A restart needed space for a copy of the last segment](no-restart-on-nearly-full-disk.md) | fixed | `LastBatchRecoveryTest.repairsUnacknowledgedBatchWithoutCopyingTheSegment` |
-| [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.refusesDirectoryOfAnotherCluster` |
+| [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.backupOfSeveralChunksCreatesAnotherCluster` |
+| [Node names in paths turned one finding into five](node-names-multiply-findings.md) | fixed | `AttributorTest.signatureOmitsTheNodeNameInAPath`, `SignaturesTest`, `TargetVerifierIT.rejectsFileRolesThatDifferBetweenNodes` |
 | [A client of 0.3.0 got a decoder error from an upgraded coordinator](old-client-gets-decoder-error.md) | fixed | `CoordinatorTest.sendsNoStatusToOtherBuild` |
 | [A gap weakened several rules until the next restart](old-gaps-weaken-rules.md) | fixed | `RuleInvarianceTest.keepsTheVerdictWithADistantGap` |
+| [Nodes share the static fields of an interface compiled before Java 8](old-interface-fields-are-shared.md) | fixed | `OldInterfaceTest` |
 | [With `on_apply`, a node could use any voters since its last snapshot](on-apply-accepts-any-old-voters.md) | fixed | `ConfigurationOnApplyTest` |
 | [With `on_apply`, one dropped event turned the quorum rules off](on-apply-gap-disables-quorum-rules.md) | fixed | `ConfigurationOnApplyTest.checksCommitsAfterAGap` |
 | [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
 | [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
-| [In a full restore, an only voter discarded the newer backup of its learner](only-voter-ignores-newest-backup-of-learner.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeIsALearnerOfAnOnlyVoter` |
+| [In a full restore, an only voter discarded the newer backup of its learner](only-voter-ignores-newest-backup-of-learner.md) | fixed | None; the code is [deleted](../restore.md) |
 | [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
-| [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `ClusterRunTest.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
+| [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `DiskLossIT.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
 | [The checker's own writes filled a log quota, which got `no-progress`](only-voter-quota-with-large-values-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [An only voter that refuses every large command passes](only-voter-refuses-large-command-passes.md) | fixed | `MissedBugsIT.judgesOnlyVoterThatRefusesLargeCommand` |
 | [An orphaned `pg_rewind` overwrote the next clone](orphaned-rewind-writes-into-clone.md) | fixed | `StoreCloneCheck.setsParentDeathSignal` |
@@ -339,6 +333,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Clients that paused inside the request line blocked the others](paused-request-lines-block-clients.md) | fixed | `MemoryLimitIT.servesLargePutBesideClientsThatPauseInRequestLine` |
 | [A node connects to itself on a stopped peer's port](peer-self-connection-blocks-restart.md) | fixed | `PeerConnectionsTest` (the proof of the role `SENDER`) |
 | [17 pipelined requests get no response](pipelined-requests-get-no-response.md) | fixed | `HttpConnectionTest.suspendsReadingAndAnswersAllPipelinedRequests` |
+| [Further planted bugs pass the default campaign](planted-bugs-survive.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`; `GeneratedFaultsTest`, for the long stall |
 | [`newPlatformMXBeanProxy` threw for the memory, HotSpot and logging beans](platform-bean-proxy-fails.md) | fixed | `BeanServerTest.createsProxyOfPlatformBean` |
 | [The platform `MBeanServer` found no bean](platform-bean-server-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Platform beans returned values of the host](platform-beans-leak-host.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
@@ -350,10 +345,12 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`replay --print-scenario` exited with 0 after a write error](print-scenario-ignores-write-error.md) | fixed | `FailureStatusIT.printScenarioFailsOnAWriteError` |
 | [A seed passed, but its printed scenario was inconclusive](printed-scenario-requires-optional-fault.md) | fixed | `SimulationTest.printedScenarioKeepsAnAddressedFaultOptional` |
 | [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
+| [The cluster did not repeat the second crash of a probe](probe-has-other-random-stream.md) | fixed | `ProbeEnvironmentTest.clusterRepeatsASecondCrashInARecoveryWithRandomCalls` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
 | [An append request that was queued across a step down raised a false alarm](queued-append-after-step-down-false-alarm.md) | fixed | `SingleGapTest.infersNoLeadershipFromARequestQueuedBeforeAStepDown` |
 | [`RandomAccessFile.writeLong` was one atomic call](random-access-file-writes-merged.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [A short campaign passed without a run of a profile of low weight](rare-profile-never-runs.md) | fixed | `RequiredRunsTest.generatedProfileWithASmallWeightIsRun`, `RequiredRunsTest.generatedProfileThatExceedsTheRunCountPreventsAPass` |
+| [The Ratis adapter never sent a command above 32 KiB](ratis-commands-stop-at-32-kib.md) | fixed | `RatisIT.replicatesAndRecoversTheLargestCommand` |
 | [The Ratis example threw at a second `pause`](ratis-example-pauses-twice.md) | fixed | `RatisStateMachineTest.toleratesSecondPause`, in `examples/ratis-adapter` |
 | [A failed first read gave another trace on another JDK](read-fault-depends-on-jdk.md) | fixed | `ReplayOutputIT.traceOmitsLengthOfFailedRead` |
 | [An echo of an earlier disk made a confirmed node lost](readded-voters-stop-group.md) | fixed | `LostVoterTest.echoOfEarlierDiskDoesNotMakeConfirmedNodeLost` |
@@ -362,7 +359,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `step`, a recovery could treat an uncommitted entry as committed](recovered-commit-passes-without-steps.md) | fixed | `LeadershipEndTest.rejectsARecoveredCommitThatNoLeaderMade` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
 | [A power loss during recovery tore both slots of the acknowledged index](recovery-tears-both-index-slots.md) | fixed | `LastBatchRecoveryTest.repeatsInterruptedIndexWriteInTheSameSlot` |
-| [A recursion that fits its thread's stack size was a hang](recursion-within-stack-size-is-hang.md) | fixed | `RealJvmComparisonTest.reportsEscapeForRareCall`, with `catchStackOverflow` |
+| [A recursion that fits its thread's stack size was a hang](recursion-within-stack-size-is-hang.md) | fixed | `RealJvmComparisonTest.returnsResultOfRareCall`, with `blockOnLargeStack` |
 | [The reference instance got an object of the nodes' class loader](reference-instance-gets-provider-of-nodes.md) | fixed | `WorkloadIT.reportsEscapeForObjectOfOtherClassLoader` |
 | [Node A and a workload's reference instance erased each other's beans](reference-instance-replaces-bean-server.md) | fixed | `BeanServerTest.separatesIncarnationsWithEqualNodeId` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
@@ -371,10 +368,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.excusedStartFailureDoesNotJudgeTheDisk` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
-| [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsAgainstReplacedVoter` |
+| [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
+| [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
 | [A finding passed on its own build in every command but a plain `replay`](replay-file-with-config-passes.md) | fixed | `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`, `CrashpointTest` |
 | [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
@@ -383,18 +381,21 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
-| [A plain start right after a full restore discarded the newest backup](restart-after-restore-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeElection` |
+| [A plain start right after a full restore discarded the newest backup](restart-after-restore-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopRightAfterRewind`, `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | `StoreShutdownCheck.stopsPatroniLoggerAfterSigtermDuringLogCall`, `StoreShutdownCheck.clonesMemberWhosePatroniDoesNotExit` |
-| [A plain start before a restored cluster's first commit discarded the newest backup](restarted-newest-backup-is-discarded.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsAfterRestartBeforeItsFirstCommit`, `KeyValueNodeTest` |
+| [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
+| [A plain start before a restored cluster's first commit discarded the newest backup](restarted-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy`, `trustsCopyOfStoppedServerWithNewTimes` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
 | [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
-| [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | `RestoredMajorityTest.intactVoterStopsUntilItIsEmptied` |
-| [`RESTORED` was forgotten if recovery did not finish](restored-mode-lost-in-recovery.md) | fixed | `LostVoterTest.restoredModeSurvivesFailedRecovery` |
-| [In a full restore, a former only voter led alone although the newest backup ran](restored-only-voter-ignores-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsNodeWasAddedLater` |
+| [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | None; the code is [deleted](../restore.md) |
+| [`RESTORED` was forgotten if recovery did not finish](restored-mode-lost-in-recovery.md) | fixed | `LostVoterTest.lostStatusSurvivesFailedRecovery` |
+| [In a full restore, a former only voter led alone although the newest backup ran](restored-only-voter-ignores-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [Retention deleted a failed campaign that 0.3.0 had reported](retention-deletes-failed-campaign-of-earlier-release.md) | fixed | `ReleaseLedgerTest.keepsReportedCampaignWithoutOutcome` |
+| [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | fixed | `ReplayIT.recordedRunOfAnotherReleaseIsNoPass`, `BaselineIT.findingOfAnEarlierReleaseIsFixedOnlyOnceItsFileIsConfirmed`, `.ci/previous-release`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
 | [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
 | [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
@@ -413,16 +414,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The first JVM moved the baseline that the second one needed](second-jvm-loses-baseline.md) | fixed | `JvmRestartIT.theSecondJvmKeepsADownloadedBaselineInItsOutputDirectory` |
 | [A workload that calls `setSerialFilter` no longer loaded](second-loader-cannot-set-serial-filter.md) | fixed | `WorkloadIT.passesWorkloadThatSetsSerialFilter` |
 | [A workload that registers an MBean or a URL handler factory does not load](second-loader-repeats-jvm-registration.md) | fixed | `WorkloadIT.passesWorkloadWithJvmWideRegistrations` |
+| [A workload that sets a factory for sockets, content handlers or JNDI does not load](second-loader-repeats-rare-factory.md) | fixed | `FactoryRegistrationTest` |
 | [The seed of a probe that ends its JVM can lack its crashes](seed-lacks-probe-that-ends-jvm.md) | fixed | `SearchLimitsIT.hostHasTheSeedOfEveryProbe`, `ProbeEnvironmentTest.publishedSeedReplaysACrashAtTheEndOfTheRecovery` |
 | [The seed of an error lacked its probe's second crash](seed-of-failed-probe-passes.md) | fixed | `ProbeEnvironmentTest.seedOfAnErrorIncludesTheSecondCrashOfItsProbe` |
 | [A node that started from a peer's data hid unsafe voter changes](seeded-node-hides-unsafe-voter-change.md) | fixed | `TraceStartTest.checksTheEntriesThatANewNodeCopiedFromAPeer` |
 | [Without `preVote`, a voter that could not receive prevented every election](send-only-voter-blocks-elections.md) | fixed | `ElectionAvailabilityTest.voterThatCannotReceiveRaisesItsTermOnceWithoutPreVote` |
-| [Restored voters that were trusted one at a time became lost](separately-trusted-copies-become-lost.md) | fixed | `RestoredMajorityTest.separatelyTrustedBackupsServeAfterNormalStart` |
+| [Restored voters that were trusted one at a time became lost](separately-trusted-copies-become-lost.md) | fixed | None; the code is [deleted](../restore.md) |
 | [One node's deserialization filter applied to other nodes](serial-filter-leaks-between-nodes.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
 | [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The order of a shared map of enum keys could pass](shared-enum-map-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnOrderOfSharedMap` |
+| [A finding named a repair that does not repair it](shifted-schedule-named-as-repair.md) | fixed | `AttributorTest.preemptionThatOnlyShiftsTheScheduleIsNoRepair` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
 | [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExcuseTest.onlyItsRemainderEndsTheExcuseOfAShortWrite` |
@@ -434,29 +437,34 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An `acknowledged-index` with one slot stopped the node](single-slot-index-is-refused.md) | fixed | `LastBatchRecoveryTest.enforcesAndConvertsIndexOfVersion1` |
 | [A repetition that skipped a run dropped the later runs of a lost worker](skipped-run-drops-finished-runs.md) | fixed | `WorkerFailureTest.repeatsRunsOfLostWorkerAfterSkippedStep`, `WorkerFailureTest.repeatsRunsOfAttemptThatFailedAfterSkippedStep` |
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
-| [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | `RestoredMajorityTest.newestRunningBackupWinsIfItsDiskIsSlow` |
+| [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | fixed | `BacklogTest.followerThatIsSlowerThanTheWritesStopsNone` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
 | [Clients that read no responses blocked every large write](slow-readers-block-large-writes.md) | fixed | `HttpConnectionTest.unreadResponseHoldsNoPermit` |
 | [A slow `openState` is reported as a wrong state](slow-reference-open-is-divergence.md) | fixed | `WorkloadIT.passesWorkloadWhoseOpenOutlastsLivenessBound` |
+| [A slow store nearly stopped the fleet, and looked healthy](slow-store-collapses-fleet.md) | fixed | `SlowLedgerTest`, `WorkerFailureTest.expiresNoWorkerWhoseHeartbeatWaitsInAnotherCoordinator` |
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [A worker with a slow uplink resent one result for ever](slow-upload-never-acknowledged.md) | fixed | `SlowUploadTest.repetitionWaitsForBufferedBody` |
 | [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
+| [A slow leak passes](small-leaks-pass.md) | fixed | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant` |
 | [Below claim level `log`, a bootstrap from a snapshot was a violation](snapshot-bootstrap-false-alarm-below-log.md) | fixed | `TraceStartTest.checksABootstrapFromASnapshotWithoutALog` |
 | [`--snapshot-bytes` changed the number of chunks in silence](snapshot-bytes-changes-chunk-count.md) | fixed | `ReplayIT.findingWithAnotherNumberOfChunksIsNoPass` |
 | [Pending snapshot requests had no limit](snapshot-requests-are-unbounded.md) | fixed | `BacklogTest.nodeLimitsPendingSnapshotRequests` |
 | [An unusual snapshot source wrote an unreadable snapshot, or hung the node](snapshot-source-breaks-snapshot.md) | fixed | `RequestOutcomeTest.snapshotOfSourceThatLowersTheLimitIsReadable`, `sourceThatNeverAdvancesStopsTheNode` |
 | [A scripted crash could precede the save of a snapshot](snapshot-step-ends-before-save.md) | fixed | `ClusterRunTest.scriptedCrashWaitsForASnapshotWhoseSaveIsNotReported` |
 | [A saved snapshot was not checked if its node had no capture](snapshot-without-capture.md) | fixed | `SnapshotContentTest.requiresACaptureUnlessTheStateWasInstalled` |
+| [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [A correct spin lock was reported as a hang](spin-lock-reported-as-hang.md) | fixed | `ExecutorTasksTest.spinningTaskLetsPreemptedOwnerResume` |
 | [A cut emoji in a log line removed a finding](split-surrogate-in-log-drops-finding.md) | fixed | `FleetTaskRunnerIT.anOutputWithAnUnpairedSurrogateIsEncoded` |
 | [One failed statement stopped a SQLite ledger for good](sqlite-failure-skips-rollback.md) | fixed | `LedgerFileTest.rollsBackAfterFailedQuery` |
 | [`ledger.db` lacked finished campaigns after an orderly stop](sqlite-ledger-file-incomplete-after-stop.md) | fixed | `LedgerFileTest.keepsEveryCommitInOneFile`, `PostgresLedgerCheck.restoresDump` |
+| [Findings of a target with sockets did not replay](stack-traces-differ-between-search-and-replay.md) | fixed | `SocketInterceptionTest.encodedExceptionHasNoFrameOfTheJdkOrTheScheduler` |
 | [A killed JVM's attach socket failed the check for real writes](stale-attach-socket-fails-write-check.md) | fixed | `.ci/real-writes` |
 | [An old jar in `dependencies/` replaced the new one](stale-dependency-hides-new-one.md) | fixed | `TargetBundleTest.rejectsTwoVersionsOfADependencyUnlessTheBuildIsSaved` |
-| [A lost voter's refusal counted as support](stale-echo-loses-committed-write.md) | fixed | `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `abstentionOfMinorVersion1IsNotCounted`, `RollbackSearchTest` |
+| [A lost voter's refusal counted as support](stale-echo-loses-committed-write.md) | fixed | `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `RollbackSearchTest` |
 | [An old jar in a bundle replaced the new build](stale-jar-in-bundle-hides-new-build.md) | fixed | `TargetBundleTest.rejectsStaleJarInBundle` |
 | [A stale `previous/lines.txt` changed a resumed campaign](stale-line-hashes-discard-resume-log.md) | fixed | `OutputDirectoryTest.previousHoldsOnlyTheFilesOfOneCampaign` |
 | [Without `step`, a read that missed another node's reply passed](stale-read-across-nodes-passes.md) | fixed | `CausalReadTest` |
@@ -472,9 +480,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
 | [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
 | [A large store was killed before it had saved its checksum](stop-timeout-skips-checksum.md) | fixed | `ProcessSupervisorTest.waitsForChildWithLongerStopTimeout` |
+| [`--restored` is forgotten after a storage error](storage-error-forgets-restored-mode.md) | fixed | `CopyDetectorTest.keepsEvidenceAfterWriteError` |
 | [`check-store-ready` succeeded with an etcd member down](store-ready-ignores-etcd.md) | fixed | `StoreFailoverCheck.isNotReadyWithoutOneEtcdMember` |
 | [A test of the store times out on a busy machine](store-test-waits-for-huge-snapshot.md) | fixed | `StoreRestoreCheck.failsCampaignWhoseLedgerIsRestoredUnderCoordinator` |
 | [Closing a file and an input stream of its channel blocked the run](stream-close-blocks-channel-input.md) | fixed | `RealJvmComparisonTest.closesChannelInputDuringCloseOfFile` |
+| [A leader that wrongly refuses a size near an undeclared limit passes](successor-margin-hides-refused-size.md) | fixed | `MissedBugsIT.reportsRefusedSizeBelowAnotherLimit` |
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
 | [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | `StoreRestoreCheck.promotesNoSuspectDirectoryBesideTrustedMembers` |
@@ -500,13 +510,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A trace that began at a snapshot was checked against no quorum or voter rule](trace-from-snapshot-skips-voter-rules.md) | fixed | `TraceStartTest` |
 | [A deleted trace file grows without a limit](trace-limit-ignored-after-file-removal.md) | fixed | `TraceFileTest.endsAtLimitAfterFileIsDeleted` |
 | [`replay --trace-output` deleted a foreign file](trace-output-deletes-foreign-file.md) | fixed | `ForeignTraceFileTest.keepsAFileWithoutALineFeed` |
+| [Attribution and ranking blocked a campaign for minutes, without output](triage-blocks-campaign-silently.md) | fixed | `ShrinkerTest.overdueFindingIsReportedUnshrunkAndReplays`, `variantIsAbandonedAtItsEventLimit`. No test has a library that spins only in a variant |
 | [A store member with a truncated log segment never started](truncated-segment-prevents-clone.md) | fixed | `StoreRestoreCheck.rejectsCopyWithTruncatedSegments` |
-| [A trusted node became lost](trusted-majority-does-not-start.md) | fixed | `LostVoterTest.trustedCopiesOfDifferentAgesServe` |
+| [A trusted node became lost](trusted-majority-does-not-start.md) | fixed | None; the code is [deleted](../restore.md) |
+| [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
+| [A codec with a static field is an escape during an upgrade](two-builds-share-static-field-slot.md) | fixed | `TwoBuildsTest` |
 | [Two workers with full disks failed a campaign](two-full-disks-fail-campaign.md) | fixed | `WorkerFailureTest.keepsTaskForHealthyWorker`, `FleetTest.keepsTaskThatWorkerCannotSave` |
 | [Two old disks of five lost a write](two-rollbacks-lose-writes.md) | fixed | `LostVoterTest.twoRolledBackVotersOfFiveElectNoLeaderThatLacksCommittedEntry`, `RollbackSearchTest` |
 | [A finding that a run showed was marked `fixed`](unconfirmed-finding-marked-fixed.md) | fixed | `BaselineChainIT.anUnconfirmedViolationKeepsItsEarlierFindingOngoing` |
 | [Without `step`, the quorums of `by_coordinator` and `half_of_even` were not checked](undecided-quorums-pass-without-steps.md) | fixed | `UnorderedQuorumTest` |
 | [A scripted progress check ran without its capability](undeclared-progress-step.md) | fixed | `LivenessCheckTest.scriptedSteadyStateCheckNeedsItsCapability` |
+| [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | fixed | `SmallGroupTest.changeFromOneOrToFewerThanThreeIsRejected` |
+| [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | fixed | `ValidateCommandTest.traceThatNoFillingExplainsIsNoPass`, `LegalBehaviourTest.givesNoPassIfAnyOneEventIsMissing`, `GapEnumerationTest` |
 | [An unfinished clone counted as a replica, and one lost disk lost the ledger](unfinished-clone-permits-rewind.md) | fixed | `StoreCloneCheck.permitsNoRewindForLogStreamOfClone` |
 | [An unfinished report overwrote the one in `previous/`](unfinished-report-overwrites-previous.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [`check /dev/stdin` failed on an unlinked file](unlinked-standard-input-fails-check.md) | fixed | `OutputReuseIT.readsAConfigurationFromAnUnlinkedStandardInput` |
@@ -517,7 +532,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
 | [A clone that lost power before its sync was elected, and lacked acknowledged rows](unsynced-clone-is-trusted.md) | fixed | `StoreCloneCheck.createsDataDirectoryOnlyFromCompletedClone` |
 | [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
-| [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | `RestoredMajorityTest.untrustedCandidateWinsNoReusableTerm`, `untrustedCandidateWinsNoReusableTermAfterSecondRestore` |
+| [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | None; the code is [deleted](../restore.md) |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
 | [A campaign stayed "running" for ever after an upgrade](upgrade-leaves-campaign-running.md) | fixed | `ReleaseLedgerTest.keepsTasksAndCancelsRunningCampaign` |
 | [A checkout that was upgraded in place was another build](upgraded-checkout-is-another-build.md) | fixed | `CheckoutScriptIT.aRemovedSourceLeavesNoOutputOfItsModule` |
@@ -527,13 +542,16 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [CI did not notice a stale patch in seven sets of mutants](verify-omits-mutant-sets.md) | fixed | `mutants/compile` |
 | [`verify-target` accepted broken adapters](verify-target-accepts-broken-adapters.md) | fixed | `TargetVerifierIT` |
 | [`verify-target` did not compare the texts of failures](verify-target-ignores-failure-texts.md) | fixed | `FailureTextComparisonTest` |
+| [`validate` blames the server after an unannounced restore of its storage and its trace](volume-snapshot-with-trace-false-alarm.md) | fixed | `RestoreIT.volumeSnapshotCausesNoFalseAlarm` |
 | [A reply to a voter change during recovery passed](voter-change-reply-before-recovery-passes.md) | fixed | `ClientReplyTest.rejectsAReplyToAChangeDuringRecovery` |
 | [`fleet runs` exited with 0 after violations](w1-fleet-runs-exits-zero.md) | fixed | `FleetTaskRunnerIT.aRepeatedTaskHasTheVerdictOfItsRuns` |
 | [The jgroups-raft adapter removed the last voter](w19-jgroups-adapter-removes-last-voter.md) | fixed | `ThreadedTargetsIT.jgroupsAdapterKeepsLastVoterAfterInheritedRemoval` |
-| [`validate` reports lost data after a safe, unannounced restore](w24-validate-alarms-after-safe-restore.md) | fixed | `RestoreIT.tracePassesAfterUnannouncedVolumeSnapshot`, `TraceFileTest.revealsRollbackWithinIncarnation` |
+| [`validate` reports lost data after a safe, unannounced restore](w24-validate-alarms-after-safe-restore.md) | fixed | `RestoreIT.volumeSnapshotCausesNoFalseAlarm`, `TraceFileTest.revealsRollbackWithinIncarnation` |
 | [One slow task could fail a campaign with millions of `--runs`](waiting-summaries-exceed-merge-limit.md) | fixed | `SummaryBatchTest` |
 | [The watchdog once crashed JDK 25](watchdog-crashed-jdk-25.md) | fixed | `.ci/watchdog` |
 | [Weak and identity maps differ from the JDK's](weak-and-identity-maps-differ.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [Work that continues after a completed stop passes](work-after-stop-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
+| [One worker fault hung every coordinator](worker-fault-hangs-coordinators.md) | fixed | `WorkerFailureTest.servesOtherCampaignWhileOnlyFaultyWorkerIsFreeForSeries` |
 | [A -D option that only a worker had turned a violation into a pass](worker-only-property-hides-bug.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
 | [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |
 | [A workload whose replicas diverge by hash order passes](workload-hash-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnHashOrder` |
@@ -544,7 +562,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A snapshot with the data of another index, or a wrong term, passed](wrong-snapshots-accepted.md) | fixed | `SnapshotContentTest` |
 | [Nodes were stopped with `faults.clean_stops: 0`](zero-clean-stops-still-stops-nodes.md) | fixed | `GivenSettingsTest.noStepIsACleanStopIfTheirCountIsZero` |
 | [`faults.crashes: 0` cancelled `faults.install_crash_percent`](zero-crashes-cancel-install-crashes.md) | fixed | `GivenSettingsTest.installCrashesNeedNoUniformCrashes` |
-| [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | `ElectionAvailabilityTest.trustedVotersFinishChangeToOneVoterThatLacksIt` |
+| [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | None; the code is [deleted](../restore.md) |
+| [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | limit | `UncountedWorkTest` |
+| [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | limit | `SignatureIT.twoBugsHaveTwoSignatures` |
+| [A muted bug returns under another signature](muted-bug-returns-as-new.md) | limit | `SignatureIT.oneBugHasOneSignature` |
+| [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | limit | `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader`, for the pair |
+| [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | limit | None; the case is outside the guarantee |
+| [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce` |
+| [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
 | [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit`, `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress` |
