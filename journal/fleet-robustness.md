@@ -75,6 +75,10 @@ Three more feedback loops could turn slowness into a stop. I found them by readi
 Results come in waves at 5 s, so that window flatters it: workers were idle for 70% of it, against 56% at 2 s.
 A worker still waits for four commits between two tasks. Only leasing ahead would remove that.
 
+10,000 synthetic workers offered 1,000 results a second, on four cores that other tests shared. They had reached 828 when commits were
+delayed by 2 s. For that minute the fleet stored 171 to 347 a second, and `/health` reported waits of 10 and 21 s. In the 30 s after it, it stored 429 to 983.
+Of 58,142 answered results 513 were duplicates. 6,155 exchanges failed; I did not check how many did so during the start.
+
 `/health` says `degraded` with status 200. With 503, the readiness probes of the shipped manifests would remove every coordinator at once,
 which is the collapse again. It also no longer queries the database, where it had waited 12 s behind a reader of `ledger.db` and then answered `ok`.
 
