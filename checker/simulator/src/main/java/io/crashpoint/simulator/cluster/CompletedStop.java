@@ -8,10 +8,12 @@ import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Event;
+import java.io.IOException;
 
 /**
  * A process whose library has completed a clean stop. It checks what the stop promises, and lets
- * the process run on for a while, as a host does that outlives its node.
+ * the process run on for a while, as a host does that outlives its node. The host then closes the
+ * workload's state.
  */
 final class CompletedStop {
   private final RunContext context;
@@ -19,6 +21,8 @@ final class CompletedStop {
   private final ClusterNode node;
   private final Incarnation process;
   private final Runnable exit;
+  private boolean closing;
+  private boolean closeFailed;
 
   /** {@code exit} ends {@code process} without a failure, if it is still running. */
   CompletedStop(
@@ -49,7 +53,7 @@ final class CompletedStop {
     recordPrecondition(Precondition.CLOSED_FILES_AT_STOP);
     String problem = "the completed stop left a file open: ";
     process.getDisk().listOpenPaths().stream()
-        .filter(path -> !path.startsWith(WorkloadDriver.KEY + "/"))
+        .filter(path -> !isWorkloadPath(path))
         .findFirst()
         .ifPresent(
             path ->
@@ -63,7 +67,7 @@ final class CompletedStop {
   private void exitAt(long exitMicros) {
     long remainingMicros = exitMicros - context.queue().getNowMicros();
     if (remainingMicros <= 0 || cluster.isSettling() || !process.isAlive()) {
-      exitProcess();
+      closeWorkloadAndExit();
     } else {
       context
           .queue()
@@ -71,6 +75,42 @@ final class CompletedStop {
               Math.min(remainingMicros, context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL)),
               () -> exitAt(exitMicros));
     }
+  }
+
+  private void closeWorkloadAndExit() {
+    if (context.target().getWorkload() == null || !process.isAlive()) {
+      exitProcess();
+      return;
+    }
+    process.submitTask(
+        () -> {
+          closing = true;
+          try {
+            for (GroupMember member : node.getMembers()) {
+              member.getReplica().closeWorkload();
+            }
+          } catch (IOException | RuntimeException | Error failure) {
+            closeFailed = true;
+            throw failure;
+          }
+          context.queue().scheduleAfter(0, exit);
+        });
+  }
+
+  /** Returns whether the workload's close threw, which the library's stop does not exempt. */
+  boolean hasCloseFailed() {
+    return closeFailed;
+  }
+
+  /** Reports a storage call that changes {@code path}, unless the workload's close made it. */
+  void reportMutation(String path) {
+    if (!closing || !isWorkloadPath(path)) {
+      reportAction("changed the file " + node.getRunningTarget().getFileRole(path));
+    }
+  }
+
+  private static boolean isWorkloadPath(String path) {
+    return path.equals(WorkloadDriver.KEY) || path.startsWith(WorkloadDriver.KEY + "/");
   }
 
   void exitProcess() {

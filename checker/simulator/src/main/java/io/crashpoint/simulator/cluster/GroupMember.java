@@ -87,6 +87,14 @@ final class GroupMember implements ReplicaHost {
     group.reportWorkload(node, observation);
   }
 
+  /** A workload does not claim to detect damage to synced data. */
+  @Override
+  public long getDiskId() {
+    return group.getCluster().isAnyNodeCorrupted()
+        ? WorkloadDriver.UNTRACKED_DISK_ID
+        : node.getDiskId();
+  }
+
   ConsensusGroup getGroup() {
     return group;
   }

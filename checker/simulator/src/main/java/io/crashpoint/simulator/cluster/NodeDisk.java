@@ -12,7 +12,7 @@ final class NodeDisk {
   private DiskImage previousStartImage = DiskImage.EMPTY;
   private Event.DiskOrigin origin = Event.DiskOrigin.RETAINED;
   private @Nullable DiskImage copy;
-  private boolean replaced;
+  private int replacementCount;
   private boolean startedOnReplacement;
 
   /** Sets the image of the node's first start. */
@@ -29,7 +29,7 @@ final class NodeDisk {
   void replaceImage(DiskImage replacement, Event.DiskOrigin replacementOrigin) {
     image = replacement;
     origin = replacementOrigin;
-    replaced = true;
+    replacementCount++;
   }
 
   /** Records that an incarnation starts on the image, and returns the image's origin. */
@@ -65,7 +65,7 @@ final class NodeDisk {
     return startedOnReplacement;
   }
 
-  boolean wasReplaced() {
-    return replaced;
+  int getReplacementCount() {
+    return replacementCount;
   }
 }

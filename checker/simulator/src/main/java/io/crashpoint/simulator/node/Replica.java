@@ -42,8 +42,7 @@ public final class Replica implements NodeEnvironment, NodeObserver {
   private final ReplicaHost host;
   private final String directoryName;
   private final KeyValueStateMachine stateMachine;
-  private final WorkloadDriver workloadDriver =
-      new WorkloadDriver(this::observeWorkload, this::reportFailure);
+  private final WorkloadDriver workloadDriver;
   private @Nullable TargetNode targetNode;
   private boolean quorumEligible = true;
 
@@ -52,6 +51,8 @@ public final class Replica implements NodeEnvironment, NodeObserver {
     this.process = process;
     this.host = host;
     this.directoryName = directoryName;
+    workloadDriver =
+        new WorkloadDriver(this::observeWorkload, this::reportFailure, host::getDiskId);
     stateMachine =
         new KeyValueStateMachine(
             context.getSetting(ClusterSettings.SNAPSHOT_BYTES),
@@ -103,6 +104,11 @@ public final class Replica implements NodeEnvironment, NodeObserver {
           workloadDriver.applyCommand(index, command);
           completion.run();
         });
+  }
+
+  /** Closes the workload's state after the library has stopped. Must be called in a task. */
+  public void closeWorkload() throws IOException {
+    workloadDriver.closeState();
   }
 
   /** Returns the size of the workload's state in the latest captured snapshot, or 0. */

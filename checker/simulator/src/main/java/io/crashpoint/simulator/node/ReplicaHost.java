@@ -19,4 +19,9 @@ public interface ReplicaHost {
 
   /** Sees the state of the target's workload after an operation. */
   default void observeWorkload(WorkloadDriver.Observation observation) {}
+
+  /** Returns the id by which a durable workload state recognizes its local snapshots. */
+  default long getDiskId() {
+    return WorkloadDriver.UNTRACKED_DISK_ID;
+  }
 }

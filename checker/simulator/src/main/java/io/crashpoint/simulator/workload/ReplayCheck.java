@@ -14,7 +14,11 @@ import io.crashpoint.simulator.node.IncarnationHost;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.node.ReplicaHost;
 import io.crashpoint.simulator.node.WorkloadDriver.CommandGiven;
+import io.crashpoint.simulator.node.WorkloadDriver.FlushCompleted;
+import io.crashpoint.simulator.node.WorkloadDriver.LocalSnapshotAhead;
 import io.crashpoint.simulator.node.WorkloadDriver.Observation;
+import io.crashpoint.simulator.node.WorkloadDriver.Operation;
+import io.crashpoint.simulator.node.WorkloadDriver.RestoreStarted;
 import io.crashpoint.simulator.node.WorkloadDriver.StateReached;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Compares each node's workload state with a replay: one more instance of that state, on a disk
  * without faults, which applies each committed command once and never restores a snapshot. Like a
  * real replica, it has its own classes, identity hash codes and orders of hashed collections.
+ *
+ * <p>A state that is durable by itself must also recover what it has flushed, because the log may
+ * no longer hold those commands.
  */
 public final class ReplayCheck implements IncarnationHost, ReplicaHost {
   private final RunContext context;
@@ -36,7 +43,8 @@ public final class ReplayCheck implements IncarnationHost, ReplicaHost {
   private final RunContext replayContext;
   private final Incarnation replayProcess;
   private final Replica replay;
-  private final Map<Long, Long> digestsByIndex = new HashMap<>();
+  private final ReplayHistory history = new ReplayHistory();
+  private final Map<Long, Long> flushedIndexesByDiskId = new HashMap<>();
   private long replayedIndex;
   private int pendingOperationCount = 1;
   private @Nullable FailureCause replayFailure;
@@ -54,8 +62,10 @@ public final class ReplayCheck implements IncarnationHost, ReplicaHost {
     runInReplay(() -> replay.startWorkload(() -> pendingOperationCount--));
     // An observation is made inside a node's task, and the replay needs a task of its own.
     group.setWorkloadListener(
-        (node, observation) ->
-            context.queue().scheduleAfter(0, () -> handleObservation(node, observation)));
+        (node, observation) -> {
+          long diskId = node.getDiskId();
+          context.queue().scheduleAfter(0, () -> handleObservation(node, diskId, observation));
+        });
   }
 
   public void releaseResources() {
@@ -87,9 +97,15 @@ public final class ReplayCheck implements IncarnationHost, ReplicaHost {
     }
   }
 
-  private void handleObservation(ClusterNode node, Observation observation) {
+  private void handleObservation(ClusterNode node, long diskId, Observation observation) {
     if (observation instanceof StateReached state) {
-      checkState(node, state);
+      checkState(node, state, flushedIndexesByDiskId.getOrDefault(diskId, 0L));
+    } else if (observation instanceof FlushCompleted flush) {
+      flushedIndexesByDiskId.put(diskId, flush.index());
+    } else if (observation instanceof RestoreStarted) {
+      flushedIndexesByDiskId.remove(diskId);
+    } else if (observation instanceof LocalSnapshotAhead snapshot) {
+      reportLostFlush(node, snapshot.appliedIndex(), snapshot.snapshotIndex());
     } else if (observation instanceof CommandGiven given && given.index() > replayedIndex) {
       replayedIndex = given.index();
       pendingOperationCount++;
@@ -100,7 +116,7 @@ public final class ReplayCheck implements IncarnationHost, ReplicaHost {
     }
   }
 
-  private void checkState(ClusterNode node, StateReached observation) {
+  private void checkState(ClusterNode node, StateReached observation, long flushedIndex) {
     // A workload does not claim to detect damage to synced data, and a snapshot spreads it.
     if (cluster.isAnyNodeCorrupted()) {
       return;
@@ -116,38 +132,39 @@ public final class ReplayCheck implements IncarnationHost, ReplicaHost {
           Event.FailureKind.STALLED, incarnation -> new FailureCause(stall, stall));
     } else if (problem != null) {
       String site = "after " + ValueType.formatName(observation.operation());
-      FailureCause cause = new FailureCause(site + ", " + problem, "workload state " + site);
-      node.start();
-      node.failIncarnation(Event.FailureKind.DIVERGED, incarnation -> cause);
+      reportDivergence(node, new FailureCause(site + ", " + problem, "workload state " + site));
+    } else if (observation.operation() == Operation.OPEN
+        && observation.appliedIndex() < flushedIndex) {
+      reportLostFlush(node, observation.appliedIndex(), flushedIndex);
     }
+  }
+
+  private static void reportLostFlush(ClusterNode node, long appliedIndex, long flushedIndex) {
+    String reason =
+        "after open, the applied index is %s, but the library may compact its log through the flushed index %s"
+            .formatted(appliedIndex, flushedIndex);
+    reportDivergence(node, new FailureCause(reason, "workload state behind its flush"));
+  }
+
+  private static void reportDivergence(ClusterNode node, FailureCause cause) {
+    node.start();
+    node.failIncarnation(Event.FailureKind.DIVERGED, incarnation -> cause);
   }
 
   private boolean isDigestPending(StateReached observation) {
-    return pendingOperationCount > 0
-        && replayFailure == null
-        && !digestsByIndex.containsKey(observation.expectedIndex());
+    return pendingOperationCount > 0 && replayFailure == null && !history.hasReached(observation);
   }
 
   private @Nullable String describeProblem(StateReached observation) {
-    long index = observation.expectedIndex();
-    Long expectedDigest = digestsByIndex.get(index);
-    if (replayFailure != null) {
-      return "the replay of the committed commands failed: " + replayFailure.reason();
-    } else if (observation.appliedIndex() != index) {
-      return "the applied index is %s, expected %s".formatted(observation.appliedIndex(), index);
-    } else if (expectedDigest == null) {
-      return "the applied index is " + index + ", at which no command was applied";
-    } else if (expectedDigest != observation.digest()) {
-      return "the state at applied index %s has digest %016x, but a replay of the committed commands has %016x"
-          .formatted(index, observation.digest(), expectedDigest);
-    }
-    return null;
+    return replayFailure == null
+        ? history.describeDifference(observation)
+        : "the replay of the committed commands failed: " + replayFailure.reason();
   }
 
   @Override
   public void observeWorkload(Observation observation) {
     if (observation instanceof StateReached state) {
-      digestsByIndex.put(state.expectedIndex(), state.digest());
+      history.addState(state);
     }
   }
 

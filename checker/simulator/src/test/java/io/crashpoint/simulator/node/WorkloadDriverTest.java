@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.SnapshotSink;
+import io.crashpoint.target.workload.DurableState;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.target.workload.WorkloadState;
 import java.io.IOException;
@@ -18,13 +19,16 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkloadDriverTest {
   @TempDir Path directory;
   private final List<Throwable> failures = new ArrayList<>();
+  private final List<WorkloadDriver.Observation> observations = new ArrayList<>();
 
   /** Sums the first bytes of its commands, and fails on one that is not positive. */
-  private static final class Sum implements Workload, WorkloadState {
+  private static class Sum implements Workload, WorkloadState {
     private long index;
     private int total;
 
@@ -72,6 +76,36 @@ class WorkloadDriverTest {
     }
   }
 
+  private static final class DurableSum extends Sum implements DurableState {
+    @Override
+    public void flushState() {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0", "1, 2, 50", "-1, -1, 50"})
+  void durableStateIsRestoredOnlyFromSnapshotOfAnotherDisk(
+      long senderDiskId, long receiverDiskId, int expectedTotal) throws IOException {
+    WorkloadDriver sender = createDriver(new DurableSum(), senderDiskId);
+    sender.applyCommand(5, new byte[] {50});
+    Sum state = new DurableSum();
+
+    createDriver(state, receiverDiskId).restoreSnapshot(sender.captureSnapshot());
+
+    assertThat(state.total).isEqualTo(expectedTotal);
+    assertThat(observations.contains(new WorkloadDriver.LocalSnapshotAhead(5, 0)))
+        .isEqualTo(expectedTotal == 0);
+  }
+
+  @Test
+  void captureAfterCloseIsFailure() throws IOException {
+    WorkloadDriver driver = createDriver(new Sum(), 0);
+    driver.closeState();
+
+    driver.captureSnapshot();
+
+    assertThat(failures).singleElement().isInstanceOf(IllegalStateException.class);
+  }
+
   @Test
   void stateAheadOfTheLibraryGetsNoCommandTwice() throws IOException {
     Sum source = new Sum();
@@ -112,10 +146,14 @@ class WorkloadDriverTest {
     assertThat(failures).singleElement().isInstanceOf(AssertionError.class);
   }
 
-  private KeyValueStateMachine createStateMachine(Sum state) throws IOException {
-    WorkloadDriver driver = new WorkloadDriver(observation -> {}, failures::add);
+  private WorkloadDriver createDriver(Sum state, long diskId) throws IOException {
+    WorkloadDriver driver = new WorkloadDriver(observations::add, failures::add, () -> diskId);
     driver.openState(state, directory);
-    return new KeyValueStateMachine(1_000, event -> {}, driver, call -> {});
+    return driver;
+  }
+
+  private KeyValueStateMachine createStateMachine(Sum state) throws IOException {
+    return new KeyValueStateMachine(1_000, event -> {}, createDriver(state, 0), call -> {});
   }
 
   private static void applyCommand(KeyValueStateMachine stateMachine, long index, int amount) {

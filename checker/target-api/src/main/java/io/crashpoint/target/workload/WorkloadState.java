@@ -3,11 +3,12 @@ package io.crashpoint.target.workload;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.Map;
 
 /**
  * The state machine of one incarnation. After it is opened, and after each apply and restore, its
  * digest must equal that of a replay of the committed commands through its applied index. An
- * exception stops the node. A state is never closed: after a crash its writes are refused.
+ * exception stops the node. After a crash its writes are refused.
  */
 public interface WorkloadState {
   /**
@@ -27,4 +28,16 @@ public interface WorkloadState {
 
   /** Returns a hash of the content of the state, which is equal on all nodes with that content. */
   long computeDigest() throws IOException;
+
+  /**
+   * Returns each store by its name, if a crash may leave the stores at different indexes. The
+   * state's applied index is then that of the store that is furthest behind, and {@link
+   * #applyCommand} must skip each store that includes the command.
+   */
+  default Map<String, StoreDigest> computeStoreDigests() throws IOException {
+    return Map.of();
+  }
+
+  /** Runs after the library's clean stop, before the process exits. No call follows it. */
+  default void closeState() throws IOException {}
 }

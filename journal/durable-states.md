@@ -1,0 +1,58 @@
+# State machines that are durable by themselves
+
+## Problem
+
+8 of 58 sampled public bug reports (model-labelled) need a state machine that is durable by itself. One of them,
+apache/ignite-3#1263, was restated as a workload: each store has its own applied index, and a local snapshot is only a flush.
+Release 0.4.0 answered it wrongly in both directions. Each campaign had one thread and at most 120 s.
+
+| Workload | Result on 0.4.0 |
+|---|---|
+| Two stores, correct | False alarm after 5 runs |
+| One store, whose flush does nothing | Missed: 4,006 runs passed |
+| The same, but it refuses to restore its own snapshot | Found in the first run |
+| One store, correct, with that refusal | False alarm after 568 runs: after a rollback, a peer returns the node's own snapshot |
+| The same, without rollbacks | 3,337 runs passed |
+
+So a workload cannot solve this itself. Only the harness knows whether the disk is still the one that was flushed.
+
+## Which snapshot is local
+
+| Option | Decision |
+|---|---|
+| The state refuses snapshots that carry its own id | Measured above: a false alarm |
+| Any restore during a recovery is local | Rejected unbuilt. After a crash in an install, the recovery rightly restores a peer's snapshot |
+| The harness writes a marker file at each flush | Rejected unbuilt. It would add crash points and syncs that the application does not have |
+| The snapshot carries the id of the flushed disk, which changes at each replacement or rollback | Chosen. It needs no change to any adapter or library |
+
+After a rollback, the node's snapshot from before the copy counts as a peer's, and may repair the state. A copy loses no more than a
+process kill, so a plain restart shows the same bugs. Probes, and runs with damaged data, restore every snapshot, since they judge no digest.
+
+## Two checks
+
+1. The library restores a local snapshot that is ahead of the state. The log and the state then have a gap.
+2. The state opens below its last completed flush, whether or not the library has compacted yet.
+
+The first alone misses a flush that does nothing, if `writeSnapshot` flushes as a side effect, as a RocksDB checkpoint does. The harness
+cannot know at a capture whether a peer will need the bytes, so it always asks for them. The second check shows that bug at any crash between the two calls.
+
+The second alone would blame a restore that first discards the old state, which is correct while the library holds the peer's snapshot.
+So a restore suspends the second check until the next flush, and the first covers that interval.
+
+Taking a peer's bytes from the reference instance would remove the side effect. It was rejected unbuilt: `writeSnapshot` would have no crash
+points, and a probe has no reference instance.
+
+## A flush covers the applied index
+
+`flushState` returns no index. `raft` and SOFAJRaft always snapshot at the applied index, so on them a partial flush is a bug. Ratis lets
+`takeSnapshot` return a lower index. To model that, the harness's own state machine would have to be captured at a past index; that is not built.
+
+## Stores
+
+A store is compared at the higher of its own index and the state's. A store that records only the commands that changed it is thus
+correct, and one that lost a command below the state's index is not.
+
+## Close
+
+The state is closed just before the process exits, not when the library's stop completes. A library without `STOP_ENDS_WORK` may still
+capture a snapshot in between, which would then lack the state. A call after the close ends the process.
