@@ -10,8 +10,10 @@ import io.crashpoint.trace.codec.TraceEncoding;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Upgrades three loaded voters from each earlier release. {@code .ci/previous-release} runs it. */
@@ -98,6 +100,29 @@ class UpgradeCheck {
       }
       adoptNodes(cluster);
       assertServesBothKeys(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 409", "2, 200"})
+  void smallGroupOpensAndOnlyPairGrows(int voterCount, int expectedStatus) throws Exception {
+    String previousHome = TestCluster.getHome("0.4.0");
+    int[] voterIds = IntStream.range(0, voterCount).toArray();
+    try (TestCluster cluster = new TestCluster(previousHome, directory, voterCount, SETTINGS)) {
+      for (int nodeId : voterIds) {
+        cluster.startNode(previousHome, nodeId, List.of());
+      }
+      cluster.retryRequest(0, "PUT", "/v1/keys/key", "saved");
+      cluster.killNodes(voterIds);
+      for (int nodeId = voterCount; nodeId < 3; nodeId++) {
+        cluster.addNode(nodeId);
+      }
+
+      cluster.startNodes(0, 1, 2);
+
+      assertThat(cluster.retryRequest(0, "GET", "/v1/keys/key", "")).isEqualTo("saved");
+      assertThat(cluster.sendRequest(0, "PUT", "/v1/voters", "A,B,C").statusCode())
+          .isEqualTo(expectedStatus);
     }
   }
 
