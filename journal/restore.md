@@ -60,3 +60,22 @@ The earlier design is `mutants/legal/small-groups.patch`. The adapter declares `
 groups still have a correct library that passes and a faulty one that fails. The bundled library declares the new `SINGLE_VOTER`.
 Dropping only `SMALL_GROUPS` would have ended all generated runs with one voter, which the library still supports. It would also have
 disabled the template that removes and re-adds a voter in groups of three. That template now swaps in a spare.
+
+## Measurements
+
+Each was made once, on four cores of a busy machine.
+
+| Check | Result |
+|---|---|
+| `DiskCombinationCheck`: five real voters, 108 combinations, copy detection defeated | No write that a disk held was lost. Every combination with at most two empty disks served. The others answered no read, and their export had the write if a disk did |
+| `RestoreUnderLoadCheck` | Linearizable: 19,755 operations on the first cluster, 6,285 on the restored one, and the backup as a read of 2,645 keys |
+| `UpgradeCheck` | 0.1.0 to 0.4.0 upgrade under load and export. So do directories of 0.2.0 to 0.4.0 after a trusted start |
+| Default campaign, 5,000 runs after each of the two protocol changes | No finding |
+| `benchmarks/rollbacks.yaml`, 5,000 runs; `legal/small-groups`, 3,000 runs | No finding |
+| 57 mutants of `reported*` and `kinds` that patch elections, membership or start-up, one seed | All found within 1,727 runs |
+
+The random term could hide bugs that need two candidates in one term. It hid none of these mutants. Whether it slows
+their detection was not measured.
+
+The old copies in the 108 combinations are from the nodes' last incarnation. Peers prove a copy from before a restart old, and the node
+is then lost. Three such or empty disks of five make the group wait, as in 0.4.0, and it needs an export.
