@@ -67,6 +67,39 @@ class DurableWorkloadIT {
     assertPass(runSteps("raft", steps, FIX));
   }
 
+  /** A's snapshot executor is stalled while it applies commands, and B then needs that snapshot. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsCaptureOnlyIfLaterCommandsChangeIt(boolean isCopied) throws IOException {
+    Edit capture =
+        new Edit(
+            "public long computeDigest() {",
+            """
+            public io.crashpoint.target.workload.CapturedState captureState() {
+              long[] capturedSums = sums%s, capturedIndexes = appliedIndexes.clone();
+              return output -> {
+                for (int store = 0; store < STORE_COUNT; store++) {
+                  new DataOutputStream(output).writeLong(capturedSums[store]);
+                  new DataOutputStream(output).writeLong(capturedIndexes[store]);
+                }
+              };
+            }
+            public long computeDigest() {"""
+                .formatted(isCopied ? ".clone()" : ""));
+    String steps =
+        """
+        {elect: A}, {isolate: B}, {write: 40}, {stall_disk: {nodes: A, duration: 50ms, executor: 2}},
+        {snapshot: {nodes: A, wait: false}}, {write: 3}, {wait: 1s}, {heal: B}, {catch_up: B}""";
+
+    RunOutcome outcome = runSteps("raft", steps, FIX, capture);
+
+    if (isCopied) {
+      assertPass(outcome);
+    } else {
+      assertDivergence(outcome, "after restore");
+    }
+  }
+
   @Test
   void reportsExceptionInClose() throws IOException {
     RunOutcome outcome =

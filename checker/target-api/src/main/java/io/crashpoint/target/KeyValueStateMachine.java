@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,15 +115,23 @@ public final class KeyValueStateMachine {
   /** Captures the present state. Later commands do not change what the source returns. */
   public SnapshotSource captureSnapshot() {
     callListener.accept(StateMachineCall.CAPTURE);
-    Map<String, byte[]> workloadValues =
-        workload == null ? null : Map.of(AttachedState.KEY, workload.captureSnapshot());
+    Supplier<byte[]> workloadSnapshot = workload == null ? null : workload.captureSnapshot();
     synchronized (this) {
-      recorder.accept(new Event.SnapshotCaptured(digest));
-      return new SnapshotSource(
-          new SnapshotContent(digest, workloadValues == null ? values : workloadValues)
-              .encode(snapshotBytes),
-          callListener);
+      StateDigest captured = digest;
+      recorder.accept(new Event.SnapshotCaptured(captured));
+      if (workloadSnapshot != null) {
+        return new SnapshotSource(
+            captured,
+            () -> encodeHeader(captured, Map.of(AttachedState.KEY, workloadSnapshot.get())),
+            callListener);
+      }
+      byte[] header = encodeHeader(captured, values);
+      return new SnapshotSource(captured, () -> header, callListener);
     }
+  }
+
+  private byte[] encodeHeader(StateDigest state, Map<String, byte[]> stateValues) {
+    return new SnapshotContent(state, stateValues).encode(snapshotBytes);
   }
 
   /**

@@ -9,40 +9,55 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Streams the bytes of one captured state. */
+/**
+ * Streams the bytes of one captured state. The first call makes a workload write its part, which
+ * may do I/O.
+ */
 public final class SnapshotSource {
   static final int BUFFER_BYTES = 1 << 18;
 
-  private final byte[] header;
+  private final StateDigest state;
+  private final Supplier<byte[]> headerEncoder;
   private final Consumer<StateMachineCall> callListener;
-  private long totalBytes;
   private final SnapshotPadding padding;
+  private byte @Nullable [] encodedHeader;
+  private boolean discarded;
   private long offset;
 
-  SnapshotSource(byte[] header, Consumer<StateMachineCall> callListener) {
+  SnapshotSource(
+      StateDigest state, Supplier<byte[]> headerEncoder, Consumer<StateMachineCall> callListener) {
+    this.state = state;
+    this.headerEncoder = headerEncoder;
     this.callListener = callListener;
-    this.header = header;
-    ByteBuffer fields = ByteBuffer.wrap(header);
-    totalBytes = fields.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
-    padding = new SnapshotPadding(fields.getLong(SnapshotContent.DIGEST_OFFSET));
+    padding = new SnapshotPadding(state.digest());
   }
 
   StateDigest getState() {
-    return SnapshotContent.decodeState(ByteBuffer.wrap(header));
+    return state;
   }
 
   void discardBytes() {
-    totalBytes = 0;
+    discarded = true;
+  }
+
+  private byte[] getHeader() {
+    if (encodedHeader == null) {
+      encodedHeader = headerEncoder.get();
+    }
+    return encodedHeader;
   }
 
   /** Returns the size of the whole snapshot. */
   public long getTotalBytes() {
-    return totalBytes;
+    return discarded ? 0 : ByteBuffer.wrap(getHeader()).getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
   }
 
   /** Returns the remaining bytes in arrays of at most {@code chunkBytes}. */
   public List<byte[]> readChunks(int chunkBytes) {
+    long totalBytes = getTotalBytes();
     List<byte[]> chunks = new ArrayList<>();
     while (offset < totalBytes) {
       byte[] chunk = new byte[(int) Math.min(chunkBytes, totalBytes - offset)];
@@ -59,9 +74,11 @@ public final class SnapshotSource {
   }
 
   private int copyBytes(ByteBuffer destination) {
+    long totalBytes = getTotalBytes();
     if (offset == totalBytes) {
       return -1;
     }
+    byte[] header = getHeader();
     int byteCount = (int) Math.min(destination.remaining(), totalBytes - offset);
     int headerByteCount = (int) Math.max(0, Math.min(byteCount, header.length - offset));
     if (headerByteCount > 0) {
@@ -77,7 +94,7 @@ public final class SnapshotSource {
    * injected failure is an {@link IOException} here.
    */
   public void writeTo(OutputStream output, long maxBytes) throws IOException {
-    long endOffset = offset + Math.min(maxBytes, totalBytes - offset);
+    long endOffset = offset + Math.min(maxBytes, getTotalBytes() - offset);
     byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, endOffset - offset)];
     while (offset < endOffset) {
       int length = (int) Math.min(buffer.length, endOffset - offset);

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.target.internal.AttachedState;
+import io.crashpoint.target.workload.CapturedState;
 import io.crashpoint.target.workload.DurableState;
 import io.crashpoint.target.workload.StoreDigest;
 import io.crashpoint.target.workload.Workload;
@@ -11,10 +12,13 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +114,8 @@ public final class WorkloadDriver implements AttachedState {
   }
 
   @Override
-  public byte[] captureSnapshot() {
+  public Supplier<byte[]> captureSnapshot() {
+    AtomicReference<CapturedState> captured = new AtomicReference<>(output -> {});
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     callState(
         current -> {
@@ -122,13 +127,16 @@ public final class WorkloadDriver implements AttachedState {
             durable.flushState();
             observer.accept(new FlushCompleted(index));
           }
-          current.writeSnapshot(snapshot);
+          captured.set(current.captureState());
         });
-    lastSnapshotBytes = snapshot.size();
-    return snapshot.toByteArray();
+    return () -> {
+      callState(current -> Objects.requireNonNull(captured.get()).writeSnapshot(snapshot));
+      lastSnapshotBytes = snapshot.size();
+      return snapshot.toByteArray();
+    };
   }
 
-  /** Returns the size of the latest result of {@link #captureSnapshot}, or 0. */
+  /** Returns the size of the latest snapshot that was written, or 0. */
   public int getLastSnapshotBytes() {
     return lastSnapshotBytes;
   }

@@ -89,7 +89,7 @@ class WorkloadDriverTest {
     sender.applyCommand(5, new byte[] {50});
     Sum state = new DurableSum();
 
-    createDriver(state, receiverDiskId).restoreSnapshot(sender.captureSnapshot());
+    createDriver(state, receiverDiskId).restoreSnapshot(sender.captureSnapshot().get());
 
     assertThat(state.total).isEqualTo(expectedTotal);
     assertThat(observations.contains(new WorkloadDriver.LocalSnapshotAhead(5, 0)))

@@ -1,5 +1,7 @@
 package io.crashpoint.target.internal;
 
+import java.util.function.Supplier;
+
 /** An application's state, to which the key-value state machine passes commands and snapshots. */
 public interface AttachedState {
   /** The key of the commands, and of the part of a snapshot, that belong to this state. */
@@ -8,9 +10,12 @@ public interface AttachedState {
   /** Applies {@code command}, unless the state includes {@code index}. */
   void applyCommand(long index, byte[] command);
 
-  /** Returns the applied index, which may be ahead of the library's, and the state's snapshot. */
-  byte[] captureSnapshot();
+  /**
+   * Captures the applied index, which may be ahead of the library's, and the state. The result
+   * writes their bytes, and is called at most once.
+   */
+  Supplier<byte[]> captureSnapshot();
 
-  /** Restores a result of {@link #captureSnapshot}, unless the state includes its index. */
+  /** Restores the bytes of {@link #captureSnapshot}, unless the state includes its index. */
   void restoreSnapshot(byte[] snapshot);
 }

@@ -63,7 +63,7 @@ public record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
   }
 
   /** Returns the state in {@code header}, whose position is then at the key count. */
-  public static StateDigest decodeState(ByteBuffer header) {
+  private static StateDigest decodeState(ByteBuffer header) {
     header.position(TOTAL_SIZE_OFFSET + Long.BYTES);
     return new StateDigest(header.getLong(), header.getLong(), header.get() != 0);
   }

@@ -9,7 +9,7 @@ import java.io.IOException;
 public interface DurableState extends WorkloadState {
   /**
    * Makes the state durable through its applied index. It runs at each snapshot, before {@link
-   * #writeSnapshot}, and the library may then compact its log through that index.
+   * #captureState}, and the library may then compact its log through that index.
    */
   void flushState() throws IOException;
 }

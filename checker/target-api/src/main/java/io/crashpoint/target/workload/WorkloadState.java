@@ -1,5 +1,6 @@
 package io.crashpoint.target.workload;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,6 +23,16 @@ public interface WorkloadState {
 
   /** Writes the present state. */
   void writeSnapshot(OutputStream output) throws IOException;
+
+  /**
+   * Captures the present state, for a snapshot that is written while later commands are applied.
+   * Only the default calls {@link #writeSnapshot}, at once.
+   */
+  default CapturedState captureState() throws IOException {
+    ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
+    writeSnapshot(snapshot);
+    return snapshot::writeTo;
+  }
 
   /** Replaces the state with a snapshot that a node wrote at the higher {@code appliedIndex}. */
   void restoreSnapshot(long appliedIndex, InputStream input) throws IOException;
