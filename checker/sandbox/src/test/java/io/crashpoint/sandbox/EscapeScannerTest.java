@@ -15,7 +15,7 @@ class EscapeScannerTest {
   void listsEachEscapeWithItsSiteAndRemedy() throws Exception {
     assertThat(scanFixture(ThreadMode.NONE))
         .anyMatch(line -> line.matches(".*\\.startThread\\(.*:\\d+\\): .*threads=simulated.*"))
-        .anyMatch(line -> line.matches(".*\\.openSelector\\(.*openSelector; configure.*"))
+        .anyMatch(line -> line.matches(".*\\.openSelector\\(.*openSelector; .*sockets=simulated.*"))
         .anyMatch(line -> line.matches(".*\\.watchFiles\\(.*newWatchService, which the.*"))
         .anyMatch(line -> line.matches(".*\\.readVariable\\(.*getenv.*environment.properties"))
         .anyMatch(line -> line.matches(".*\\.readFileContent\\(.*getContent, if the URL.*"))
@@ -26,7 +26,7 @@ class EscapeScannerTest {
   @Test
   void followsThreadMode() throws Exception {
     assertThat(scanFixture(ThreadMode.SIMULATED))
-        .noneMatch(line -> line.contains("threads=simulated"))
+        .noneMatch(line -> line.contains("set threads=simulated in"))
         .anyMatch(line -> line.matches(".*\\.listThreads\\(.*enumerate, which is not.*"));
     assertThat(scanFixture(ThreadMode.EXECUTORS))
         .anyMatch(line -> line.matches(".*\\.closeConcurrently\\(.*threads=simulated.*"));

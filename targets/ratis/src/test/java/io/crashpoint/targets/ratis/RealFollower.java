@@ -54,6 +54,8 @@ final class RealFollower implements NodeObserver {
     RatisSettings.listApplicationChoices()
         .forEach((name, values) -> settings.putIfAbsent(name, values.get(0)));
     settings.put("log_preallocated_size", "4096");
+    settings.putIfAbsent(
+        RatisSettings.BATCH_BYTES, Integer.toString(RatisSettings.SMALL_BATCH_BYTES));
     Map<String, Object> answers =
         Map.of(
             "getNodeId",
