@@ -55,6 +55,8 @@ A Ratis run in which `StateMachineUpdater.run` spins replayed in 13 CPU seconds 
 | Campaign | Result |
 |---|---|
 | The good library, 1,200 runs with each of three seeds, alternately before and after this change | 93, 81 and 102 CPU seconds before; 85, 79 and 101 after. All passed |
+| The good library, seed 8801 | All 16,321 runs passed |
+| 104 further mutants, on the new build only, with at most 2,000 runs | 102 found, 8 of them as `no-progress`. Missed: `removed-node-elected-by-old-disk`, and one that needs `--upgrade-from`, which was not given |
 | 37 legal variants, 250 or 400 runs each | No stall and no inconclusive run. Two ended early at a finding of the rule for open files after a stop |
 | MicroRaft 815 runs, SOFAJRaft 80, Ratis 50, Kafka 41, jgroups-raft 30 | No inconclusive run and no error |
 
