@@ -90,10 +90,9 @@ class ArchitectureIT {
         .should()
         .beFreeOfCycles()
         .ignoreDependency(
+            nameMatching("io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec)"),
             nameMatching(
-                "io\\.crashpoint\\.raft\\.(RaftNode|MessageCodec|Backups|NodeDirectories)"),
-            nameMatching(
-                ".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.\\w+)"))
+                ".*\\.raft\\.internal\\.(Encoding|protocol\\.DefaultRaftNode|storage\\.OfflineStorage)"))
         .check(classes);
   }
 

@@ -2,7 +2,7 @@ package io.crashpoint.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.raft.BackupSummary;
-import io.crashpoint.raft.Backups;
+import io.crashpoint.raft.admin.Backups;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.NodeAddress;

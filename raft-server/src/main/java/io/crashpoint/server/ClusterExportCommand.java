@@ -1,7 +1,7 @@
 package io.crashpoint.server;
 
-import io.crashpoint.raft.Backups;
 import io.crashpoint.raft.DirectorySummary;
+import io.crashpoint.raft.admin.Backups;
 import io.crashpoint.server.config.ClusterIdentity;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.crashpoint.server;
 
 import io.crashpoint.raft.BackupSummary;
-import io.crashpoint.raft.Backups;
+import io.crashpoint.raft.admin.Backups;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import java.io.IOException;

@@ -2,7 +2,7 @@ package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.raft.Backups;
+import io.crashpoint.raft.admin.Backups;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.trace.codec.TraceEncoding;
 import java.nio.file.Files;

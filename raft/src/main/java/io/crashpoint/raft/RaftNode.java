@@ -99,7 +99,7 @@ public interface RaftNode {
 
   /**
    * Completes with a backup that holds every command that was committed before this call. Leader
-   * only. Pass the stream to {@link Backups#saveBackup}, or send it to where that runs. Reading it
+   * only. Pass the stream to {@code Backups.saveBackup}, or send it to where that runs. Reading it
    * blocks on storage, so the protocol executor must not. The caller closes it.
    */
   CompletableFuture<InputStream> openBackup();

@@ -3,6 +3,8 @@ package io.crashpoint.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.raft.admin.Backups;
+import io.crashpoint.raft.admin.NodeDirectories;
 import io.crashpoint.raft.internal.storage.CorruptStorageException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;

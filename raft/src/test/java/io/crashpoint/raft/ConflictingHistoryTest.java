@@ -3,6 +3,7 @@ package io.crashpoint.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.raft.admin.Backups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

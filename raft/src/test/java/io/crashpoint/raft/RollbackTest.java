@@ -3,6 +3,7 @@ package io.crashpoint.raft;
 import static io.crashpoint.raft.TestCluster.isWithin;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.raft.admin.NodeDirectories;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;

@@ -2,6 +2,7 @@ package io.crashpoint.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.raft.admin.NodeDirectories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

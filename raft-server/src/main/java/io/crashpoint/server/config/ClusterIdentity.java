@@ -1,8 +1,8 @@
 package io.crashpoint.server.config;
 
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.raft.NodeDirectories;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.admin.NodeDirectories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

@@ -1,6 +1,6 @@
 package io.crashpoint.server.node;
 
-import io.crashpoint.raft.NodeDirectories;
+import io.crashpoint.raft.admin.NodeDirectories;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Files;

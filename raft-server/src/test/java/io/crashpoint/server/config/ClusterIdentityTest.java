@@ -3,9 +3,9 @@ package io.crashpoint.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.raft.NodeDirectories;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.admin.NodeDirectories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

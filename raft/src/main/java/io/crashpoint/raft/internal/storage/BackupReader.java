@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,7 @@ public final class BackupReader {
   private long lastIndex;
 
   /** Reads the header from {@code input}, which failures name {@code path}. */
-  public BackupReader(InputStream input, Path path) throws IOException {
+  BackupReader(InputStream input, Path path) throws IOException {
     this.input = new BufferedInputStream(input);
     this.path = path;
     try {
@@ -41,8 +42,14 @@ public final class BackupReader {
     lastIndex = header.snapshotIndex();
   }
 
-  /** Verifies all that follows the header. */
-  public BackupSummary verifyContent() throws IOException {
+  /** Reads and verifies all of {@code file}. */
+  public static BackupSummary verifyFile(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return new BackupReader(input, file).verifyContent();
+    }
+  }
+
+  private BackupSummary verifyContent() throws IOException {
     boolean ended = false;
     while (!ended) {
       ended = readBlock() == null && readEntry() == null;

@@ -1,7 +1,6 @@
 package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.BackupSummary;
-import io.crashpoint.raft.Backups;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -14,7 +13,7 @@ public final class BackupWriter {
 
   private BackupWriter() {}
 
-  /** See {@link Backups#saveBackup}. */
+  /** See {@code Backups.saveBackup}. */
   public static BackupSummary saveBackup(InputStream backup, Path file) throws IOException {
     Path target = file.toAbsolutePath();
     StorageFiles files = new StorageFiles();
@@ -28,7 +27,7 @@ public final class BackupWriter {
         temporaryFile.appendBytes(ByteBuffer.wrap(bytes));
       } while (bytes.length == BUFFER_BYTES);
       temporaryFile.syncContent();
-      BackupSummary summary = Backups.verifyBackup(temporaryFile.getPath());
+      BackupSummary summary = BackupReader.verifyFile(temporaryFile.getPath());
       temporaryFile.renameToTarget();
       StorageFiles.syncDirectory(Objects.requireNonNull(target.getParent()));
       return summary;

@@ -1,6 +1,5 @@
 package io.crashpoint.raft.internal.storage;
 
-import io.crashpoint.raft.Backups;
 import io.crashpoint.raft.DirectorySummary;
 import io.crashpoint.raft.LogEntry;
 import java.io.Closeable;
@@ -27,14 +26,14 @@ public final class DirectoryExport implements Closeable {
     offline = new OfflineStorage(directory);
   }
 
-  /** See {@link Backups#inspectDirectory}. */
+  /** See {@code Backups.inspectDirectory}. */
   public static DirectorySummary inspectDirectory(Path directory) throws IOException {
     try (DirectoryExport export = new DirectoryExport(directory)) {
       return export.readContent().summary();
     }
   }
 
-  /** See {@link Backups#exportDirectories}. Only one log is in memory at a time. */
+  /** See {@code Backups.exportDirectories}. Only one log is in memory at a time. */
   public static DirectorySummary exportDirectories(List<Path> directories, Path file)
       throws IOException {
     List<DirectorySummary> summaries = new ArrayList<>();

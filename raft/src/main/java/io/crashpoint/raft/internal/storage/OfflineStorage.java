@@ -1,10 +1,8 @@
 package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.BackupSummary;
-import io.crashpoint.raft.Backups;
 import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.LogEntry;
-import io.crashpoint.raft.NodeDirectories;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.RaftSettings;
@@ -63,11 +61,11 @@ public final class OfflineStorage implements Closeable {
     }
   }
 
-  /** See {@link Backups#restoreBackup}. Writes the snapshot, the log and then the hard state. */
+  /** See {@code Backups.restoreBackup}. Writes the snapshot, the log and then the hard state. */
   public static void restoreBackup(
       Path file, UUID clusterId, int nodeId, Path directory, NodeSet voters) throws IOException {
     HardState emptyState = createState(clusterId, nodeId, voters);
-    BackupSummary summary = Backups.verifyBackup(file);
+    BackupSummary summary = BackupReader.verifyFile(file);
     if (clusterId.equals(summary.clusterId()) || clusterId.equals(RaftNode.NO_CLUSTER_ID)) {
       throw new IllegalArgumentException(
           "clusterId is " + clusterId + ", expected a new id: a restore creates another cluster");
@@ -95,7 +93,7 @@ public final class OfflineStorage implements Closeable {
     }
   }
 
-  /** See {@link NodeDirectories#findClusterId}. */
+  /** See {@code NodeDirectories.findClusterId}. */
   public static @Nullable UUID findClusterId(Path directory) throws IOException {
     try (OfflineStorage offline = new OfflineStorage(directory)) {
       HardState state = offline.findHardState();
@@ -103,7 +101,7 @@ public final class OfflineStorage implements Closeable {
     }
   }
 
-  /** See {@link NodeDirectories#assignClusterId}. */
+  /** See {@code NodeDirectories.assignClusterId}. */
   public static void assignClusterId(Path directory, UUID clusterId) throws IOException {
     try (OfflineStorage offline = new OfflineStorage(directory)) {
       HardState state = offline.lockHardState();
@@ -116,7 +114,7 @@ public final class OfflineStorage implements Closeable {
   }
 
   /**
-   * See {@link NodeDirectories#markLost}. A copy of a running node can end before its acknowledged
+   * See {@code NodeDirectories.markLost}. A copy of a running node can end before its acknowledged
    * index. A lost node is in no majority, so that file is deleted, and recovery writes a new one.
    */
   public static void markLost(Path directory) throws IOException {

@@ -1,5 +1,7 @@
-package io.crashpoint.raft;
+package io.crashpoint.raft.admin;
 
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.StorageStatus;
 import io.crashpoint.raft.internal.storage.OfflineStorage;
 import java.io.IOException;
 import java.nio.file.Path;

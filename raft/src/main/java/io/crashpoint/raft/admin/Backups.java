@@ -1,12 +1,15 @@
-package io.crashpoint.raft;
+package io.crashpoint.raft.admin;
 
+import io.crashpoint.raft.BackupSummary;
+import io.crashpoint.raft.DirectorySummary;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.internal.storage.BackupReader;
 import io.crashpoint.raft.internal.storage.BackupWriter;
 import io.crashpoint.raft.internal.storage.DirectoryExport;
 import io.crashpoint.raft.internal.storage.OfflineStorage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
@@ -32,9 +35,7 @@ public final class Backups {
    * @throws IOException also if it is truncated, damaged or no backup
    */
   public static BackupSummary verifyBackup(Path file) throws IOException {
-    try (InputStream input = Files.newInputStream(file)) {
-      return new BackupReader(input, file).verifyContent();
-    }
+    return BackupReader.verifyFile(file);
   }
 
   /**
