@@ -5,10 +5,8 @@ import java.util.Objects;
 
 /** A payload with the build that sent it, in a run that has two builds or encodes its messages. */
 record BuildPayload(Target sender, Object payload) {
-  /** Returns whether {@code receiver} is the sender's build, or both have a wire format. */
   boolean canReach(Target receiver) {
-    return sender == receiver
-        || (sender.getPayloadCodec() != null && receiver.getPayloadCodec() != null);
+    return BuildCompatibility.canExchangeMessages(sender, receiver);
   }
 
   /**

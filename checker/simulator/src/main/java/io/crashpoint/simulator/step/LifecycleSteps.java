@@ -9,6 +9,7 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.BuildCompatibility;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -163,11 +164,13 @@ final class LifecycleSteps {
 
   /** Builds that cannot exchange messages are switched on all nodes at once, by a process kill. */
   private @Nullable String upgradeNodes(Nodes selector) {
-    if (context.getSetting(ClusterSettings.UPGRADE_FROM) == 0) {
+    int buildNumber = Math.toIntExact(context.getSetting(ClusterSettings.UPGRADE_FROM));
+    if (buildNumber == 0) {
       return "the run began on the build under test; set cluster.upgrade_from";
     }
     Target target = context.target().getTarget();
-    boolean rolling = target.getPayloadCodec() != null;
+    Target earlierBuild = context.target().getEarlierBuilds().get(buildNumber - 1).getTarget();
+    boolean rolling = BuildCompatibility.canExchangeMessages(earlierBuild, target);
     for (ClusterNode node : listMachines(rolling ? selector : Nodes.ALL)) {
       node.getDeployment().upgradeBuild();
       if (!rolling && node.getRunningTarget() != target) {

@@ -42,6 +42,7 @@ public final class RaftTarget implements Target {
           new FileLimit(Pattern.compile(".*/(hard-state|acknowledged-index)"), 2, 8192));
 
   private final boolean hasStorageStatus = hasLibraryClass("StorageStatus");
+  private final boolean hasClusterId = hasLibraryClass("BackupSummary");
 
   @Override
   public ProtocolProfile getProtocolProfile() {
@@ -118,7 +119,7 @@ public final class RaftTarget implements Target {
 
   @Override
   public PayloadCodec getPayloadCodec() {
-    return new WireFormat();
+    return new WireFormat(hasClusterId);
   }
 
   @Override

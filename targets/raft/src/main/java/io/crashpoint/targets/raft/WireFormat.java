@@ -7,6 +7,18 @@ import java.nio.ByteBuffer;
 
 /** The library's own encoding of its messages. */
 final class WireFormat implements PayloadCodec {
+  private final boolean hasClusterId;
+
+  WireFormat(boolean hasClusterId) {
+    this.hasClusterId = hasClusterId;
+  }
+
+  /** The upgrade to release 0.5.0, which put the cluster id into each message, stops all nodes. */
+  @Override
+  public int getCompatibilityVersion() {
+    return hasClusterId ? 1 : 0;
+  }
+
   @Override
   public byte[] encodePayload(Object payload) {
     ByteBuffer buffer = MessageCodec.encodeMessage((Message) payload);
