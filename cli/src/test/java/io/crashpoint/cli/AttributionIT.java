@@ -217,8 +217,26 @@ class AttributionIT {
 
   @Test
   void windowsOfOneBugAreOneGroupAndNeedNoPowerLoss() throws IOException {
+    // The first repeated request shortens a segment, and the later ones delete segments.
+    String config =
+        """
+        sweep: {nodes: B, phase: follower}
+        library: {segment_bytes: 256}
+        steps:
+          - elect: A
+          - write: 1
+          - block: {from: [B, C], to: A}
+          - burst: {count: 1, nodes: A}
+          - wait: 20ms
+          - redeliver: {nodes: B, count: 4}
+          - wait: 20ms
+          - burst: {count: 12, nodes: A}
+          - wait: 20ms
+          - redeliver: {nodes: B, count: 12}
+          - wait: 20ms
+        """;
     List<JsonNode> findings =
-        runCampaign("runs: 60", Launcher.buildMutant("overlap-truncated-then-rewritten"), "out", 1);
+        runCampaign(config, Launcher.buildMutant("overlap-truncated-then-rewritten"), "out", 1);
 
     assertThat(findings)
         .filteredOn(finding -> finding.get("rule").asText().equals("durable-entry-lost"))
