@@ -66,6 +66,7 @@ public final class ThreadCalls {
     if (scheduler == null) {
       return ClockCalls.nanoTime();
     }
+    Sandbox.getCurrent().countClockRead();
     scheduler.chargePoll();
     return scheduler.getHost().getClockNanos();
   }

@@ -1,7 +1,7 @@
 package io.crashpoint.sandbox.loops;
 
 import io.crashpoint.trace.Digests;
-import java.lang.ref.Reference;
+import java.lang.ref.PhantomReference;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -27,6 +27,9 @@ final class StateHasher {
   /** These classes of the checker stand for classes of the JDK, and hold the target's objects. */
   private static final Pattern SUBSTITUTE_CLASSES =
       Pattern.compile("io\\.crashpoint\\.sandbox\\.(concurrent|files|ordering|random|time)\\..*");
+
+  /** Holds the position of a channel or a stream. */
+  private static final String OPEN_FILE_CLASS = "io.crashpoint.disk.internal.live.OpenFile";
 
   private static final ClassValue<List<FieldReader>> FIELD_READERS =
       new ClassValue<>() {
@@ -69,7 +72,12 @@ final class StateHasher {
       addNumber(-1);
     } else if (value instanceof Long number) {
       addNumber(number);
-    } else if (isImmutableValue(value)) {
+    } else if (value instanceof Double number) {
+      addNumber(Double.doubleToLongBits(number));
+    } else if (value instanceof String text) {
+      addNumber(text.length());
+      text.chars().forEach(this::addNumber);
+    } else if (hasUniqueHashCode(value)) {
       addNumber(value.hashCode());
     } else if (objectIndexes.containsKey(value)) {
       addNumber(objectIndexes.get(value));
@@ -82,15 +90,13 @@ final class StateHasher {
     }
   }
 
-  private static boolean isImmutableValue(Object value) {
-    return value instanceof String
-        || value instanceof Integer
+  private static boolean hasUniqueHashCode(Object value) {
+    return value instanceof Integer
         || value instanceof Boolean
         || value instanceof Byte
         || value instanceof Short
         || value instanceof Character
-        || value instanceof Float
-        || value instanceof Double;
+        || value instanceof Float;
   }
 
   private void addNumber(long number) {
@@ -104,8 +110,12 @@ final class StateHasher {
       truncated = true;
     } else if (object instanceof Object[] elements) {
       Arrays.stream(elements).forEach(this::addValue);
+    } else if (object instanceof byte[] bytes) {
+      addNumber(Digests.hashCommand(bytes));
     } else {
-      addNumber(Arrays.deepHashCode(new Object[] {object}));
+      for (int index = 0; index < Array.getLength(object); index++) {
+        addValue(Array.get(object, index));
+      }
     }
   }
 
@@ -114,7 +124,7 @@ final class StateHasher {
     if (SHARED_CLASSES.matcher(type.getName()).matches()
         || ClassLoader.class.isAssignableFrom(type)
         || Thread.class.isAssignableFrom(type)
-        || Reference.class.isAssignableFrom(type)) {
+        || PhantomReference.class.isAssignableFrom(type)) {
       return readers;
     }
     for (Class<?> owner = type; owner != null; owner = owner.getSuperclass()) {
@@ -124,12 +134,21 @@ final class StateHasher {
               || SUBSTITUTE_CLASSES.matcher(owner.getName()).matches();
       for (Field field : listDeclaredFields(owner)) {
         if (!Modifier.isStatic(field.getModifiers())
-            && (followsReferences || field.getType().isPrimitive())) {
+            && !isCollectorField(field)
+            && (followsReferences
+                || field.getType().isPrimitive()
+                || field.getType().getName().equals(OPEN_FILE_CLASS))) {
           FieldReader.createReader(field).ifPresent(readers::add);
         }
       }
     }
     return readers;
+  }
+
+  /** The garbage collector changes the queue and the timestamp of a reference at any time. */
+  private static boolean isCollectorField(Field field) {
+    return field.getDeclaringClass().getPackageName().equals("java.lang.ref")
+        && !field.getName().equals("referent");
   }
 
   private static Field[] listDeclaredFields(Class<?> type) {

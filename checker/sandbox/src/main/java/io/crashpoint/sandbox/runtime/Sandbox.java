@@ -38,6 +38,7 @@ public final class Sandbox {
   private @Nullable LoopTrial taskTrial;
   private long delegatedCpuNanos;
   private long countedCost;
+  private long clockReadCount;
   private long remainingBudget;
   private long extraIterations;
   private int eventCount;
@@ -176,8 +177,24 @@ public final class Sandbox {
             .map(
                 frame -> frame.getClassName().replaceAll(".*\\.", "") + "." + frame.getMethodName())
             .orElse("the JDK");
-    return new LoopTrial(
-        budget, process == null ? List::of : process::listStaticRoots, runningMethod);
+    return new LoopTrial(budget, this::listLoopRoots, runningMethod);
+  }
+
+  private List<?> listLoopRoots() {
+    return List.of(
+        process == null ? List.of() : process.listStaticRoots(),
+        environment == null ? List.of() : environment.listExternalState(),
+        clockReadCount);
+  }
+
+  /**
+   * Makes the library's read of a clock part of the state of a task's loop. Virtual time does not
+   * advance within a task, but on a real machine that loop would reach its deadline.
+   */
+  public void countClockRead() {
+    if (taskTrial != null) {
+      clockReadCount++;
+    }
   }
 
   /** Returns null unless the states of the running code's loops are being compared. */

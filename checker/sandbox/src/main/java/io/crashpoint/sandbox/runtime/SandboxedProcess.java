@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.runtime;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Random;
 
 /**
@@ -36,4 +37,7 @@ public interface SandboxedProcess {
 
   /** Returns whether the running task gets another {@link Sandbox#BASE_BUDGET}. */
   boolean grantLoopBudget();
+
+  /** Returns the part of a loop's state that no field of the library reaches, such as its files. */
+  List<?> listExternalState();
 }

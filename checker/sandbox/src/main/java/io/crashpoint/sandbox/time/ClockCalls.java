@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.time;
 
+import org.jspecify.annotations.Nullable;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxedProcess;
@@ -26,7 +27,7 @@ public final class ClockCalls {
 
   @Replaces(System.class)
   public static long currentTimeMillis() {
-    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = startClockRead();
     if (environment != null) {
       return getWallMillis(environment);
     }
@@ -35,12 +36,18 @@ public final class ClockCalls {
 
   @Replaces(System.class)
   public static long nanoTime() {
-    SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
+    SandboxedProcess environment = startClockRead();
     if (environment != null) {
       return TimeUnit.MILLISECONDS.toNanos(environment.getTimeMillis())
           + environment.getInstantSyncCount();
     }
     return StaticInitializers.isRunning() ? 0 : System.nanoTime();
+  }
+
+  private static @Nullable SandboxedProcess startClockRead() {
+    Sandbox sandbox = Sandbox.getCurrent();
+    sandbox.countClockRead();
+    return sandbox.getEnvironment();
   }
 
   @Replaces(Instant.class)

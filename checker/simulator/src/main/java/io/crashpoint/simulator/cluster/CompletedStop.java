@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.cluster;
 
+import org.jspecify.annotations.Nullable;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.node.FailureCause;
@@ -21,7 +22,7 @@ final class CompletedStop {
   private final ClusterNode node;
   private final Incarnation process;
   private final Runnable exit;
-  private boolean closing;
+  private @Nullable String firstProblem;
   private boolean closeFailed;
 
   /** {@code exit} ends {@code process} without a failure, if it is still running. */
@@ -79,12 +80,11 @@ final class CompletedStop {
 
   private void closeWorkloadAndExit() {
     if (context.target().getWorkload() == null || !process.isAlive()) {
-      exitProcess();
+      exit.run();
       return;
     }
     process.submitTask(
         () -> {
-          closing = true;
           try {
             for (GroupMember member : node.getMembers()) {
               member.getReplica().closeWorkload();
@@ -102,9 +102,9 @@ final class CompletedStop {
     return closeFailed;
   }
 
-  /** Reports a storage call that changes {@code path}, unless the workload's close made it. */
+  /** Reports a storage call that changes {@code path}, unless that file is the workload's. */
   void reportMutation(String path) {
-    if (!closing || !isWorkloadPath(path)) {
+    if (!isWorkloadPath(path)) {
       reportAction("changed the file " + node.getRunningTarget().getFileRole(path));
     }
   }
@@ -113,19 +113,24 @@ final class CompletedStop {
     return path.equals(WorkloadDriver.KEY) || path.startsWith(WorkloadDriver.KEY + "/");
   }
 
-  void exitProcess() {
+  /** An action that the ending task made before its exception is still reported. */
+  void exitAfterException() {
+    reportFirstProblem();
     exit.run();
   }
 
   /** Reports that the library did {@code action}, a verb phrase without indexes or node names. */
   void reportAction(String action) {
-    if (hasCapability(Capability.STOP_ENDS_WORK)) {
-      String problem = "the node " + action + " after its stop had completed";
+    if (firstProblem == null && hasCapability(Capability.STOP_ENDS_WORK)) {
+      firstProblem = "the node " + action + " after its stop had completed";
       // The action belongs to a task of the node, which must end first.
-      context
-          .queue()
-          .scheduleAfter(
-              0, () -> reportFailure(Event.FailureKind.ACTIVE_AFTER_STOP, problem, problem));
+      context.queue().scheduleAfter(0, this::reportFirstProblem);
+    }
+  }
+
+  private void reportFirstProblem() {
+    if (firstProblem != null) {
+      reportFailure(Event.FailureKind.ACTIVE_AFTER_STOP, firstProblem, firstProblem);
     }
   }
 

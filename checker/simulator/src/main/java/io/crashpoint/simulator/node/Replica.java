@@ -221,6 +221,7 @@ public final class Replica implements NodeEnvironment, NodeObserver {
 
   @Override
   public long getTimeMillis() {
+    context.sandbox().countClockRead();
     return process.getTimeMillis();
   }
 

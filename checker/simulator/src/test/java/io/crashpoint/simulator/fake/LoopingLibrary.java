@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.fake;
 
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -9,7 +10,9 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -73,6 +76,46 @@ public final class LoopingLibrary {
   public static void countInJdk(Path directory) {
     PrimitiveIterator.OfLong counts = LongStream.range(1, Long.MAX_VALUE).iterator();
     while (counts.nextLong() > 0) {}
+  }
+
+  public static void countInWeakMap(Path directory) {
+    Map<String, long[]> counts = new WeakHashMap<>(Map.of("entries", new long[1]));
+    while (++counts.get("entries")[0] > 0) {}
+  }
+
+  public static void countBehindSoftReference(Path directory) {
+    SoftReference<long[]> counts = new SoftReference<>(new long[1]);
+    while (++counts.get()[0] > 0) {}
+  }
+
+  /** {@code Long.hashCode} is 0 while the two halves are equal. */
+  public static void countInBothHalves(Path directory) {
+    long[] headAndTail = new long[1];
+    while (!ready) {
+      headAndTail[0] += (1L << 32) + 1;
+    }
+  }
+
+  public static void countInFileSize(Path directory) throws IOException {
+    Path path = Files.createFile(directory.resolve("segment"));
+    while (Files.size(path) < 1_000_000_000) {
+      Files.write(path, new byte[1], StandardOpenOption.APPEND);
+    }
+  }
+
+  public static void countInFilePosition(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(Files.createFile(directory.resolve("segment")))) {
+      while (channel.position(channel.position() + 1).position() > 0) {}
+    }
+  }
+
+  public static void drawUntilRareValue(Path directory) {
+    while (ThreadLocalRandom.current().nextLong() != 0) {}
+  }
+
+  public static void awaitDeadline(Path directory) {
+    long deadlineNanos = System.nanoTime() + 2_000_000_000L;
+    while (System.nanoTime() < deadlineNanos) {}
   }
 
   /** Each invocation of the inner loop has the same states. */

@@ -51,6 +51,13 @@ class LongLoopTest {
   @CsvSource({
     "none, countInLocal",
     "none, countInJdk",
+    "executors, awaitDeadline",
+    "none, countInWeakMap",
+    "none, countBehindSoftReference",
+    "none, countInBothHalves",
+    "none, countInFileSize",
+    "none, countInFilePosition",
+    "simulated, drawUntilRareValue",
     "none, countAroundEqualLoops",
     "executors, countInStaticField",
     "simulated, countInThreadLocal",
@@ -59,7 +66,7 @@ class LongLoopTest {
   void loopWhoseStateChangesIsInconclusive(String mode, String program) {
     RunOutcome outcome = runProgram(mode, program, SMALL_BUDGET);
 
-    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.verdict()).as("%s: %s", program, outcome.message()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).contains("LoopingLibrary." + program, "threads.loop_budget");
   }
 
@@ -77,6 +84,7 @@ class LongLoopTest {
     "none, sumManyNumbers",
     "simulated, advanceInSynchronizingCallee",
     "simulated, awaitMapValue",
+    "simulated, awaitDeadline",
     "simulated, carryValueWhileWaiting"
   })
   void loopThatEndsPasses(String mode, String program) {
