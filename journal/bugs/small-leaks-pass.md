@@ -1,8 +1,8 @@
 # A slow leak passes
 
-- State: fixed
+- State: limit
 - Found by: a code review
-- Test: `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`
+- Test: `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly`
 
 ## Symptom
 
@@ -17,6 +17,6 @@ and a bounded accumulation give the same samples.
 
 A target declares `getFileLimits`, which are exact: one surplus file or byte is a `resource-leak`, without any repetition.
 
-A limit remains for files that have no constant bound, such as log segments, and for those that a target does not declare. For any
+The symptom, such as one file in two repetitions, remains for files that have no constant bound, such as log segments, and for those that a target does not declare. For any
 number of repetitions, a library that deletes its leftovers in a larger batch gives the same samples as one that leaks them.
 An allowance of 8 caused [false alarms](../life-cycle.md), so the fault cycle keeps its 48.

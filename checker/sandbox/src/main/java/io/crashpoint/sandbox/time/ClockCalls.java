@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.time;
 
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxedProcess;
@@ -12,6 +11,7 @@ import java.time.InstantSource;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Replaces the monotonic clock and the wall clock. */
 public final class ClockCalls {

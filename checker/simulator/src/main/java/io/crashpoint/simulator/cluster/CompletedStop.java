@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.cluster;
 
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.node.FailureCause;
@@ -10,6 +9,7 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A process whose library has completed a clean stop. It checks what the stop promises, and lets

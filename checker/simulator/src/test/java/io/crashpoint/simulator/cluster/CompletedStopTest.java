@@ -2,9 +2,9 @@ package io.crashpoint.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.node.WorkloadDriver;

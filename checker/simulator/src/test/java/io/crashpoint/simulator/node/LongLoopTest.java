@@ -66,7 +66,9 @@ class LongLoopTest {
   void loopWhoseStateChangesIsInconclusive(String mode, String program) {
     RunOutcome outcome = runProgram(mode, program, SMALL_BUDGET);
 
-    assertThat(outcome.verdict()).as("%s: %s", program, outcome.message()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.verdict())
+        .as("%s: %s", program, outcome.message())
+        .isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).contains("LoopingLibrary." + program, "threads.loop_budget");
   }
 
