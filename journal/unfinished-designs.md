@@ -1,0 +1,35 @@
+# Designs that are partly built
+
+What each still needs, and where that starts in the code.
+
+## Restores in generated runs
+
+`Backups` works on a simulated disk, and its tests crash it before every storage call. No target can declare a backup or a restore yet, so no
+generated run makes one, and the model has no rule for it. A run also still loses or rolls back only one disk.
+
+## Whole servers
+
+[Simulated TCP](simulated-tcp.md) and client processes exist. No bundled target uses them.
+
+- The claim level without indexes needs `Target.startClient`. Only tests call `Cluster.startClientProcess`. A client's id is at least the node count, but
+  `RunSpectrum.nodeClocks` and the listeners index by node. `ClientProcess` has no log and no preemptor.
+- `Clients`, `ProgressSteps` and the liveness checks wait on applied indexes, and a probe waits for `reportRecovered`. Each needs a form without them.
+- `LinearizabilityChecker` should move from `raft-server` to `model`, together with its rule.
+- A prototype adapter ran ZooKeeper at the level `LEADERS`. `verify-target` failed on it, because it expects snapshot restores and `elect: A`. A target cannot
+  declare its time scale yet, and voters that spread outside the log need a rule of their own.
+- A node cannot return at another address, a client cannot be partitioned, and a socket call is no preemption point.
+
+## Several groups
+
+`Cluster.addGroup` hosts a further group. [Processes and groups](processes-and-groups.md#what-still-assumes-one-group) lists what assumes one.
+
+## The replicated ledger
+
+The ledger now has one time for each transaction, ordered rows, and no merged summaries.
+
+- Large values are still rows: `artifact.content`, `merge_result.merge_state` (6 MB at 5,000 findings) and `finished_task.attachment`. As files they need
+  storage that the coordinators replicate.
+- A replica must be given `Transaction.getTimeMillis` and the `delayMillis` of `Scheduler.runCycle` in its command. `Transaction.queryByKeys` has no order.
+- `LedgerException` also wraps local failures, which must stop a replica instead.
+- The SQLite driver's `DB.backup` returns an error code instead of throwing. Inside `BEGIN IMMEDIATE` it left an empty file, and restoring that erased every table.
+- A worker waits for four commits between two tasks, and loads its target again for each campaign.
