@@ -23,14 +23,24 @@ an unordered pass starts without it. While it holds, the rules are those that ju
 gives `pass` only with that flag, and `partial-pass` (exit status 4) otherwise. A new rule cannot forget this. Rejections and
 inconclusive answers are unchanged.
 
-## Cost
+A gap that hides only a timer event also gives `partial-pass`, since nothing says what it hid.
 
-A real cluster's trace never gets `pass`, even without a gap. That is accurate: it has no order across nodes, so reads are compared only along
-messages, and the end of each file may hide a commit. A gap that hides only a timer event also gives `partial-pass`, since nothing
-says what it hid.
+## Complete traces without an order
 
-An unordered trace could earn `pass` through a witness: one order of its events that the complete rules accept. That needs a merge of the files
-by their messages, and would still not test reads against real time. It was not built.
+At first no real cluster's trace could pass, so a gate could not tell a complete recording from one that had lost events.
+
+| Option | Result |
+|---|---|
+| `pass` if no sequence number or incarnation's end is missing | Unsound: a file that ends early shows neither, and the unordered rules assume any events past its end |
+| Require a record at the end of each file | Not built: no recorder writes one |
+| A witness: one causal order of the events that the rules for complete traces accept | Chosen |
+
+`CompletenessCheck` merges the files so that each send precedes its receipts, and validates that order with `Model.complete`. A missing
+send stops the merge, and a rule that needs an unrecorded event rejects; both leave `partial-pass`. The order is not that of real time,
+so it bounds no read, and the output lists that as `unchecked`. The unordered pass has already compared reads along messages.
+
+Like a trace with steps, a passing trace may be a prefix of the execution. The merge tries one order, so a complete trace may still get
+`partial-pass`. It costs one more read, and a set of the sent message ids.
 
 ## Gap reasoning in the rules
 

@@ -15,7 +15,7 @@ Each rule asks only whether a gap can hide what that rule needs, so one missing 
 
 ## Fix
 
-Such a trace now gets `partial-pass` and exit status 4, with a list of what is missing. Only a complete, ordered trace can `pass`
+Such a trace now gets `partial-pass` and exit status 4, with a list of what is missing. Only a complete trace can `pass`
 ([partial pass](../partial-pass.md)).
 
 ## Earlier attempts

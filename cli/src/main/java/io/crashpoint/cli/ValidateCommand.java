@@ -7,6 +7,7 @@ import io.crashpoint.model.NodeCoverage;
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
+import io.crashpoint.model.validation.CompletenessCheck;
 import io.crashpoint.model.validation.OrderedValidator;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.setting.ValueType;
@@ -32,7 +33,7 @@ import picocli.CommandLine.Spec;
     name = "validate",
     description = "Checks a recorded trace, which may have gaps, against the protocol model.",
     footer =
-        "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error, 4 partial pass (no violation, but events or their order are missing).")
+        "%nExit status: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error, 4 partial pass (no violation, but events may be missing).")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ValidateCommand implements Callable<Integer> {
   @Spec private CommandSpec specification;
@@ -56,7 +57,7 @@ final class ValidateCommand implements Callable<Integer> {
       ValidationResult result =
           hasSteps
               ? validator.finishTrace(reader::readByNode)
-              : validator.finishWithoutOrder(reader::readByNode);
+              : CompletenessCheck.refineVerdict(validator.finishWithoutOrder(reader::readByNode), reader);
       boolean ordered = hasSteps && !validator.mayLackEvents();
       output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
       return ExitStatus.convertVerdict(result.verdict());
@@ -101,6 +102,8 @@ final class ValidateCommand implements Callable<Integer> {
     result.undecidedReasons().forEach(reasons::add);
     ArrayNode missing = root.putArray("not_observed");
     listUnobserved(result, ordered).forEach(missing::add);
+    ArrayNode unchecked = root.putArray("unchecked");
+    listUnchecked(ordered).forEach(unchecked::add);
     ArrayNode nodes = root.putArray("nodes");
     for (NodeCoverage node : result.coverage()) {
       nodes
@@ -127,6 +130,7 @@ final class ValidateCommand implements Callable<Integer> {
               + "\n");
     }
     lines.addAll(listUnobserved(result, ordered));
+    listUnchecked(ordered).forEach(check -> lines.add("unchecked: " + check));
     if (result.verdict() == Verdict.INCONCLUSIVE) {
       result.undecidedReasons().forEach(reason -> lines.add("undecided: " + reason));
     }
@@ -137,13 +141,19 @@ final class ValidateCommand implements Callable<Integer> {
   private static List<String> listUnobserved(ValidationResult result, boolean ordered) {
     List<String> lines = new ArrayList<>();
     result.coverage().forEach(node -> addUnobserved(lines, node));
-    if (!ordered) {
-      lines.add(
-          "not observed: an order across nodes, so reads and followers' commits were not compared with the time of a leader's commit");
+    if (!ordered && result.verdict() != Verdict.PASS) {
       lines.add(
           "not observed: the events past the end of each file, which may hold a commit or a vote that a rule relied on");
     }
     return lines;
+  }
+
+  private static List<String> listUnchecked(boolean ordered) {
+    return ordered
+        ? List.of()
+        : List.of(
+            "stale-read between nodes, except along messages, since the trace has no order across nodes",
+            "whether a commit or a reply preceded, in real time, the events of other nodes that permit it");
   }
 
   private static void addUnobserved(List<String> lines, NodeCoverage node) {

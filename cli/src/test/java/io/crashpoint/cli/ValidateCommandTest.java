@@ -104,12 +104,20 @@ class ValidateCommandTest {
   }
 
   @Test
-  void traceWithoutAnOrderIsAPartialPass() throws IOException {
+  void completeTraceWithoutAnOrderPassesAndNamesTheUncheckedRules() throws IOException {
     writeTrace(List.of(ENTRY));
     editTrace("\"step\":\\d+,", "");
-    assertThat(runValidate("--json")).isEqualTo(ExitStatus.QUALIFIED_PASS);
+    assertThat(runValidate("--json")).isEqualTo(ExitStatus.PASS);
     assertThat(output.toString())
-        .contains("\"verdict\":\"partial-pass\"", "not observed: an order across nodes");
+        .contains("\"verdict\":\"pass\"", "\"not_observed\":[]", "\"unchecked\":[\"stale-read");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"timer_fired", "crashed"})
+  void traceWithoutAnOrderAndOneEventIsAPartialPass(String eventType) throws IOException {
+    writeTrace(List.of(ENTRY));
+    editTrace("\"step\":\\d+,|.*" + eventType + ".*\n", "");
+    assertThat(runValidate()).isEqualTo(ExitStatus.QUALIFIED_PASS);
   }
 
   /** B lacks two events, and then reports three conflicting entries durable. */

@@ -8,6 +8,6 @@ public enum Verdict {
   ERROR,
   /** Only a campaign has it: runs violated, every finding is muted, and nothing else is wrong. */
   KNOWN_VIOLATIONS,
-  /** Nothing violates, but events or their order are missing, so some checks were not exact. */
+  /** Nothing violates, but events may be missing, so some checks were not exact. */
   PARTIAL_PASS
 }

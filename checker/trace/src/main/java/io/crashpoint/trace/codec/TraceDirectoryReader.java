@@ -1,5 +1,6 @@
 package io.crashpoint.trace.codec;
 
+import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.NodeSet;
 import java.io.IOException;
@@ -8,8 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -117,6 +122,59 @@ public final class TraceDirectoryReader {
     } finally {
       closeReaders();
     }
+  }
+
+  /**
+   * Sends the events to {@code sink} in an order in which each message is sent before it is
+   * received. Stops and returns false if no such order exists, as when a send was not recorded.
+   */
+  public boolean readInCausalOrder(EventSink sink) throws IOException {
+    Map<Integer, PriorityQueue<NodeRecordReader>> queuesByNode = new HashMap<>();
+    Set<Long> sentMessageIds = new HashSet<>();
+    try {
+      for (NodeRecordReader reader : createQueue(POSITION_ORDER)) {
+        queuesByNode
+            .computeIfAbsent(
+                reader.getRecord().node(),
+                node ->
+                    new PriorityQueue<>(
+                        Comparator.comparing(NodeRecordReader::getRecord, POSITION_ORDER)))
+            .add(reader);
+      }
+      boolean advanced;
+      do {
+        advanced = false;
+        for (PriorityQueue<NodeRecordReader> queue : queuesByNode.values()) {
+          advanced |= readUntilBlocked(queue, sentMessageIds, sink);
+        }
+      } while (advanced);
+      return queuesByNode.values().stream().allMatch(PriorityQueue::isEmpty);
+    } finally {
+      closeReaders();
+    }
+  }
+
+  /**
+   * Reads one node up to a receipt whose id is not in {@code sentMessageIds}. Returns whether it
+   * read an event.
+   */
+  private static boolean readUntilBlocked(
+      PriorityQueue<NodeRecordReader> queue, Set<Long> sentMessageIds, EventSink sink)
+      throws IOException {
+    boolean advanced = false;
+    while (!queue.isEmpty()) {
+      TraceRecord record = queue.element().getRecord();
+      if (record.event() instanceof Event.MessageSent sent) {
+        sentMessageIds.add(sent.messageId());
+      } else if (record.event() instanceof Event.MessageReceived received
+          && !sentMessageIds.contains(received.messageId())) {
+        break;
+      }
+      record.sendTo(sink);
+      advanceReader(queue, queue.remove());
+      advanced = true;
+    }
+    return advanced;
   }
 
   /** Returns a reader for each node of each file, in the {@code order} of their current records. */
