@@ -24,7 +24,8 @@ The S2 file has no `finding` header. It is recognized as a recording because it 
 `ScenarioWriter` lists at their defaults. A hand-written scenario is no recording, and keeps its verdict. Treating every file with
 `scenario_seed` as a recording was rejected, because scripts use that key too.
 
-The cost: after an upgrade, each saved finding of a fixed bug must be confirmed once on a build with the bug. The check for a truncated file of
+The cost: after an upgrade, each saved finding of a fixed bug must be confirmed once on a build with the bug. `crashpoint confirm` does
+that (`ConfirmIT`). It accepts only the file's own run, because `replay` on a fixed build does not try the variants of `--bisect`. The check for a truncated file of
 0.2.0 was deleted, since no such file is `fixed` unconfirmed.
 
 ## Earlier attempts

@@ -66,12 +66,21 @@ public final class BisectCheck {
     String rule = finding.finding().get("rule");
     if (rule == null || !finding.isSingleScenario()) {
       throw new ConfigException(
-          "--bisect: expected a finding file, with finding.rule and one scenario");
+          "expected a finding file, with finding.rule and one scenario");
     }
     return rule;
   }
 
+  /** Returns whether the scenario of {@code finding} itself, and not only a variant, has its bug. */
+  public static boolean isReproduced(Build build, CampaignConfig finding) {
+    return checkBuild(build, finding, /* runVariants= */ false).answer() == Answer.BAD;
+  }
+
   public static Result checkBuild(Build build, CampaignConfig finding) {
+    return checkBuild(build, finding, /* runVariants= */ true);
+  }
+
+  private static Result checkBuild(Build build, CampaignConfig finding, boolean runVariants) {
     String rule = readRule(finding);
     String exceptionName = findExceptionName(finding.finding().getOrDefault("message", ""));
     RecordedScenario recorded = new RecordedScenario(build, finding, "bisect");
@@ -102,6 +111,9 @@ public final class BisectCheck {
                 .orElse("");
     if (WatchedTask.callWatched("a run of --bisect", () -> showsBug.test(ownScenario, own))) {
       return new Result(Answer.BAD, "its scenario breaks " + symptom);
+    }
+    if (!runVariants) {
+      return new Result(Answer.SKIP, "its scenario does not break " + symptom);
     }
     ScenarioVariants variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
     if (variants.runUntil(

@@ -38,7 +38,7 @@ public final class RecordingCheck {
   public static Optional<String> checkVersion(CampaignConfig config) {
     if (isRecording(config) && config.getLong(Option.SIMULATION_VERSION) != SeedToken.VERSION) {
       return Optional.of(
-          "the finding did not recur, but another release recorded this run with other timings, so that shows no fix; if the file still fails on a build with the bug, set '%s: %s' in it"
+          "the finding did not recur, but another release recorded this run with other timings, so that shows no fix; run 'crashpoint confirm' on a build with the bug, or set '%s: %s' in a file that still fails there"
               .formatted(Option.SIMULATION_VERSION.getKey(), SeedToken.VERSION));
     }
     return Optional.empty();

@@ -1,0 +1,73 @@
+package io.crashpoint.cli;
+
+import io.crashpoint.campaign.finding.BisectCheck;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.ScenarioWriter;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Records a finding file of an earlier release again, if it still shows its bug. */
+@Command(
+    name = "confirm",
+    description =
+        "Replays a finding file of an earlier release on a build with its bug, and records it for this release.",
+    footer = "%nExit status: 0 written, 2 bad usage or input, 3 the bug did not recur, or error.")
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+final class ConfirmCommand implements Callable<Integer> {
+  @Spec private CommandSpec specification;
+  @Mixin private TargetOptions targetOptions;
+
+  @Parameters(paramLabel = "FINDING.yaml", description = "The finding file, which is not changed.")
+  private Path findingFile;
+
+  @Option(
+      names = "--output",
+      required = true,
+      paramLabel = "NEW.yaml",
+      description = "The file to create.")
+  private Path outputFile;
+
+  @Override
+  public Integer call() throws IOException {
+    CampaignConfig finding = ConfigReader.read(findingFile);
+    String rule = BisectCheck.readRule(finding);
+    if (Files.exists(outputFile)) {
+      throw new ConfigException("--output: " + outputFile + " exists; expected a new file");
+    }
+    PrintWriter output = specification.commandLine().getOut();
+    try (Build build = targetOptions.loadBuild(finding)) {
+      if (!BisectCheck.isReproduced(build, finding)) {
+        output.printf(
+            "inconclusive: %s does not show its %s on build %s, so nothing was written; pass a build with the bug as --library or --target, or find the bug again with check%n",
+            findingFile, rule, build.id());
+        return ExitStatus.UNDECIDED;
+      }
+      SortedMap<String, String> header = new TreeMap<>(finding.finding());
+      header.put("build", build.id());
+      header.remove("trace_digest");
+      Files.createDirectories(outputFile.toAbsolutePath().resolve("..").normalize());
+      Files.writeString(
+          outputFile,
+          ScenarioWriter.formatScenario(
+              targetOptions.getTargetName(finding), build.createScenario(finding), header),
+          StandardOpenOption.CREATE_NEW);
+    }
+    output.println("confirmed: " + rule + " recurred; wrote " + outputFile);
+    return ExitStatus.PASS;
+  }
+}
