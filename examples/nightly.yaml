@@ -18,12 +18,13 @@ require:
     crash-of-leader: 1%
     crash-in-recovery: 0.5%
     crash-in-install: 1%
-    # Add those that your adapter can report and your library supports, such as:
-    # retained-voter-crash-in-install: 2%
-    # log-truncated: 1%
-    # io-error: 1%
-    # lost-disk: 0.1%
-    # snapshot-of-joint-configuration: 0.01%
+  supported_situations: # Each is required unless the target's declarations rule it out.
+    retained-voter-crash-in-install: 2%
+    log-truncated: 1%
+    io-error: 1%
+    lost-disk: 0.1%
+    install-over-diverged-log: 0.1%
+    snapshot-of-joint-configuration: 0.01%
 
 # muted:
 #   - {signature: 'no-progress: * in LogAppender.*', reason: The fix is in review, until: 2027-02-01}

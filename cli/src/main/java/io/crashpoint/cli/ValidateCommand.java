@@ -57,7 +57,8 @@ final class ValidateCommand implements Callable<Integer> {
       ValidationResult result =
           hasSteps
               ? validator.finishTrace(reader::readByNode)
-              : CompletenessCheck.refineVerdict(validator.finishWithoutOrder(reader::readByNode), reader);
+              : CompletenessCheck.refineVerdict(
+                  validator.finishWithoutOrder(reader::readByNode), reader);
       boolean ordered = hasSteps && !validator.mayLackEvents();
       output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
       return ExitStatus.convertVerdict(result.verdict());

@@ -68,6 +68,7 @@ class ExitStatusIT {
       value = {
         "{canary: ack-before-log-sync} | canary: ack-before-log-sync was not caught",
         "{situations: [power-loss]} | situations: power-loss was reached in 0 runs instead of 1",
+        "{supported_situations: [lost-disk]} | situations: lost-disk was reached in 0 runs instead of 1",
         "{full_size: 50%} | full size: 0 full-size runs, 2 required"
       })
   void unmetRequirementMakesTheCampaignIncomplete(String requirement, String message)
@@ -79,6 +80,20 @@ class ExitStatusIT {
         .contains(message);
     assertThat(launcher.readSummary("out").get("verdict").asText()).isEqualTo("inconclusive");
     assertThat(directory.resolve("out/junit.xml")).content().contains("errors=\"1\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"situations, 3", "supported_situations, 0"})
+  void undeclaredCapabilityExemptsOnlyASupportedSituation(String key, int expectedStatus)
+      throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config =
+        launcher.writeFile(
+            "script.yaml",
+            "target: microraft\nstrategy: random\nruns: 1\nsteps: [{elect: A}, {write: 3}, settle]\nrequire: {%s: [disk-rollback]}"
+                .formatted(key));
+
+    launcher.runCommand("check", config, "--output", "out").assertStatus(expectedStatus);
   }
 
   @ParameterizedTest

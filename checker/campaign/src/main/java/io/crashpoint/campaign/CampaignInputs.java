@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param config with the baseline's corpus
  * @param includes further campaigns, by the name that the configuration gives them
  * @param baseline null without a baseline directory and saved findings
- * @param exemptSituations those that the target's claim level rules out
+ * @param exemptSituations those that the target's declarations rule out
  * @param timeLimitNanos bounds the campaign's own search, unless it is {@link #NO_TIME_LIMIT}
  * @param startTimeMillis decides which mutes have expired
  */

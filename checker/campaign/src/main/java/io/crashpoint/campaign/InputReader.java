@@ -13,8 +13,6 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Policy;
-import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -94,9 +92,9 @@ public final class InputReader {
         baseline == null && policy.savedFindings().isEmpty()
             ? null
             : Baseline.readBaseline(build.bundle(), baseline, saved),
-        build.target().getTarget().getProtocolProfile().claimLevel().includes(ClaimLevel.VOTERS)
-            ? List.of()
-            : List.of(Situation.VOTERS_CHANGED),
+        UnsupportedSituations.listSituations(
+            build.target().getTarget().getProtocolProfile(),
+            build.target().getTarget().getCapabilities()),
         request.failFast(),
         timeLimit == null ? CampaignInputs.NO_TIME_LIMIT : timeLimit.toNanos(),
         System.currentTimeMillis(),

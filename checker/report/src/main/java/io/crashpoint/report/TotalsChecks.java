@@ -59,6 +59,9 @@ public final class TotalsChecks {
   public static long computeMinimum(
       CampaignConfig config, CampaignTotals totals, Situation situation) {
     Policy.Minimum minimum = config.policy().situations().get(situation);
+    if (minimum == null && !totals.isExempt(situation)) {
+      minimum = config.policy().supportedSituations().get(situation);
+    }
     return minimum == null ? 0 : minimum.computeRunCount(totals.getCompletedCount());
   }
 

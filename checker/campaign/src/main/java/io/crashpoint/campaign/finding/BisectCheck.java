@@ -65,13 +65,14 @@ public final class BisectCheck {
   public static String readRule(CampaignConfig finding) {
     String rule = finding.finding().get("rule");
     if (rule == null || !finding.isSingleScenario()) {
-      throw new ConfigException(
-          "expected a finding file, with finding.rule and one scenario");
+      throw new ConfigException("expected a finding file, with finding.rule and one scenario");
     }
     return rule;
   }
 
-  /** Returns whether the scenario of {@code finding} itself, and not only a variant, has its bug. */
+  /**
+   * Returns whether the scenario of {@code finding} itself, and not only a variant, has its bug.
+   */
   public static boolean isReproduced(Build build, CampaignConfig finding) {
     return checkBuild(build, finding, /* runVariants= */ false).answer() == Answer.BAD;
   }

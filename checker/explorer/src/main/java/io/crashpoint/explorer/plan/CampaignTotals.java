@@ -157,6 +157,10 @@ public final class CampaignTotals {
     exemptSituations.add(situation);
   }
 
+  public boolean isExempt(Situation situation) {
+    return exemptSituations.contains(situation);
+  }
+
   /**
    * Determines the shortfalls. {@code finished} says whether every run of the campaign has a
    * result.

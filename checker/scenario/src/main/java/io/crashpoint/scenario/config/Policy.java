@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * changes the campaign's runs.
  *
  * @param canary a mutant's name or jar, which the campaign's profiles must catch; or null
+ * @param supportedSituations minimums that apply unless the target's declarations rule them out
  * @param fullSizeRuns the runs that must be full-size
  * @param repeatedRunCount the largest number of runs that are repeated to check determinism
  * @param includes further campaign files, as the file spells them
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Policy(
     @Nullable String canary,
     SortedMap<Situation, Minimum> situations,
+    SortedMap<Situation, Minimum> supportedSituations,
     Minimum fullSizeRuns,
     int repeatedRunCount,
     List<Mute> mutes,

@@ -23,6 +23,7 @@ final class PolicyReader {
       List.of(
           "require.canary",
           "require.situations",
+          "require.supported_situations",
           "require.full_size",
           "require.repeated_runs",
           "muted",
@@ -37,6 +38,7 @@ final class PolicyReader {
   private static final int DEFAULT_REPEATED_RUN_COUNT = 16;
 
   private final SortedMap<Situation, Policy.Minimum> situations = new TreeMap<>();
+  private final SortedMap<Situation, Policy.Minimum> supportedSituations = new TreeMap<>();
   private @Nullable String canary;
   private Policy.Minimum fullSizeRuns = new Policy.Minimum(0, 0);
   private int repeatedRunCount = DEFAULT_REPEATED_RUN_COUNT;
@@ -48,7 +50,8 @@ final class PolicyReader {
   void readEntry(YamlValue entry) {
     switch (entry.key()) {
       case "require.canary" -> canary = entry.getNonEmptyText();
-      case "require.situations" -> readSituations(entry);
+      case "require.situations" -> readSituations(entry, situations);
+      case "require.supported_situations" -> readSituations(entry, supportedSituations);
       case "require.full_size" -> fullSizeRuns = readMinimum(entry);
       case "require.repeated_runs" ->
           repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
@@ -65,6 +68,7 @@ final class PolicyReader {
     return new Policy(
         canary,
         situations,
+        supportedSituations,
         fullSizeRuns,
         repeatedRunCount,
         List.copyOf(mutes.values()),
@@ -72,18 +76,18 @@ final class PolicyReader {
         savedFindings);
   }
 
-  private void readSituations(YamlValue entry) {
+  private static void readSituations(YamlValue entry, Map<Situation, Policy.Minimum> minimums) {
     for (YamlValue value : entry.isMapping() ? entry.getEntries("") : entry.getElements()) {
       String name = entry.isMapping() ? value.key() : YamlValue.normalizeKey(value.getText());
       Policy.Minimum minimum = entry.isMapping() ? readMinimum(value) : new Policy.Minimum(1, 0);
       if (name.equals("all")) {
         Arrays.stream(Situation.values())
             .filter(situation -> !situation.isOptional())
-            .forEach(situation -> situations.putIfAbsent(situation, minimum));
+            .forEach(situation -> minimums.putIfAbsent(situation, minimum));
         continue;
       }
       try {
-        situations.put(ValueType.createEnum(Situation.values()).parse(name), minimum);
+        minimums.put(ValueType.createEnum(Situation.values()).parse(name), minimum);
       } catch (IllegalArgumentException exception) {
         throw value.createError(String.valueOf(exception.getMessage()));
       }

@@ -40,14 +40,16 @@ final class ConfigSchema {
             "canary": {"type": "string"},
             "full_size": {"$ref": "#/$defs/minimum"},
             "repeated_runs": {"type": "integer", "minimum": 0},
-            "situations": {"anyOf": [
-              {"$ref": "#/$defs/situation"},
-              {"type": "array", "items": {"$ref": "#/$defs/situation"}},
-              {"type": "object", "propertyNames": {"$ref": "#/$defs/situation"}, "additionalProperties": {"$ref": "#/$defs/minimum"}}]}}}
+            "situations": {"$ref": "#/$defs/situations"},
+            "supported_situations": {"$ref": "#/$defs/situations"}}}
         },
         "$defs": {
           "paths": {"type": ["string", "array"], "items": {"type": "string"}},
           "minimum": {"type": ["integer", "string"], "minimum": 0, "pattern": "^[0-9.]+ ?%$"},
+          "situations": {"anyOf": [
+            {"$ref": "#/$defs/situation"},
+            {"type": "array", "items": {"$ref": "#/$defs/situation"}},
+            {"type": "object", "propertyNames": {"$ref": "#/$defs/situation"}, "additionalProperties": {"$ref": "#/$defs/minimum"}}]},
           "situation": {"enum": ["all"]},
           "step": {"anyOf": [{"enum": []}, {"type": "object", "minProperties": 1, "maxProperties": 1, "additionalProperties": false}]},
           "fault": {"type": "object", "additionalProperties": false, "required": ["node", "phase", "role", "call"], "properties": {

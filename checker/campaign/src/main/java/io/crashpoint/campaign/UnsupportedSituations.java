@@ -1,0 +1,49 @@
+package io.crashpoint.campaign;
+
+import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.ProtocolProfile;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/** The situations that a target cannot reach or report, according to its own declarations. */
+final class UnsupportedSituations {
+  private UnsupportedSituations() {}
+
+  static List<Situation> listSituations(ProtocolProfile profile, Set<Capability> capabilities) {
+    return Arrays.stream(Situation.values())
+        .filter(situation -> !isSupported(situation, profile, capabilities))
+        .toList();
+  }
+
+  private static boolean isSupported(
+      Situation situation, ProtocolProfile profile, Set<Capability> capabilities) {
+    boolean reportsVoters = profile.claimLevel().includes(ClaimLevel.VOTERS);
+    boolean reportsLog = profile.claimLevel().includes(ClaimLevel.LOG);
+    boolean joint = profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
+    return switch (situation) {
+      case VOTERS_CHANGED, INSTALL_ACROSS_VOTER_CHANGE, RETAINED_VOTER_CRASH_IN_INSTALL ->
+          reportsVoters;
+      case JOINT_CONFIGURATION, CRASH_IN_JOINT_CONFIGURATION -> reportsVoters && joint;
+      case SNAPSHOT_OF_JOINT_CONFIGURATION, INSTALL_DURING_JOINT_CONFIGURATION ->
+          reportsLog && joint;
+      case LOG_TRUNCATED,
+          CONFIGURATION_TRUNCATED,
+          CRASH_IN_TRUNCATION,
+          LEADER_OUTSIDE_CONFIGURATION,
+          SNAPSHOT_BELOW_NEWER_CONFIGURATION,
+          INSTALL_OVER_DIVERGED_LOG,
+          INSTALL_KEEPS_SUFFIX,
+          RECOVERY_OF_UNSAVED_CONFIGURATION ->
+          reportsLog;
+      case IO_ERROR, FULL_DISK, DESCRIPTOR_LIMIT ->
+          capabilities.contains(Capability.IO_ERROR_HANDLING);
+      case LOST_DISK -> capabilities.contains(Capability.LOST_DISK_RECOVERY);
+      case DISK_ROLLBACK -> capabilities.contains(Capability.DISK_ROLLBACK_RECOVERY);
+      case CLEAN_STOP, CRASH_IN_STOP -> capabilities.contains(Capability.CLEAN_STOP);
+      default -> true;
+    };
+  }
+}
