@@ -56,3 +56,28 @@ correct, and one that lost a command below the state's index is not.
 
 The state is closed just before the process exits, not when the library's stop completes. A library without `STOP_ENDS_WORK` may still
 capture a snapshot in between, which would then lack the state. A call after the close ends the process.
+
+## Writing a snapshot later
+
+`captureState` returns what writes the bytes, and that runs when the library first reads the snapshot. No adapter changed. The bytes are still
+collected in one array, because `SnapshotSource.getTotalBytes` needs the size first, and a restore verifies a checksum before the state sees a byte.
+
+## Results
+
+Each campaign ran once, on `raft`, on a shared machine.
+
+| Workload | Result |
+|---|---|
+| The workload above with two stores, correct, declared durable | 433 runs passed |
+| With one store or two, and a flush that omits the last | Found in the first run, in 8 and 6 CPU seconds |
+| `examples/durable-workload`, corrected | 931 and 1,856 runs passed |
+| The RocksDB example, corrected | 410 runs passed |
+| The same with an empty `flushState`, so that only its checkpoint flushes; three seeds | Found in 2, 2 and 5 runs, in 7 CPU seconds each |
+| The RocksDB example in `examples/retained-voter.yaml`, without second crashes | 20,319 runs passed, in 162 CPU seconds |
+| The same with second crashes | 60,306 runs passed, in 692 CPU seconds |
+
+The RocksDB example was believed correct, but [was not](bugs/rocksdb-example-loses-its-directory.md).
+Its sweep was still incomplete after 40,230 runs while it left its deletions unsynced, because each of them added losses to every later crash point.
+
+A script with crashes in a flush, in an install and after a snapshot ran with the RocksDB example on the other libraries, with a new seed each time.
+On SOFAJRaft, 166 runs passed. On Ratis, 34 of 55 passed, and the others had two violations that the same script shows without a workload. None broke `wrong-workload-state`.

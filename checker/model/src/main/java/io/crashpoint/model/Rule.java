@@ -50,7 +50,7 @@ public enum Rule {
       "A read returns a saved state that includes every operation completed before it began."),
   WRONG_WORKLOAD_STATE(
       Severity.INCONSISTENCY,
-      "A workload's state equals a replay of the committed commands through its applied index."),
+      "A workload's state equals a replay of the committed commands through its applied index, and keeps what it flushed."),
   TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
   LEADER_WITHOUT_QUORUM(
       Severity.UNSAFE_PROTOCOL,
