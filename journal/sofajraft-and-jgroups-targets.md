@@ -129,6 +129,15 @@ goes on to the liveness bound, but only if all nodes run, are connected, and hav
 delay. The good library never met that condition in 6,424 runs with two to four changes each, and a campaign of 1,500 kept its digest.
 SOFAJRaft showed it in 2 of 20,000 runs; the first passes on a build that tests the peer's progress when the wait begins.
 
+## Two stalls that looked like false alarms
+
+Both are known bugs of the library. The causes are model-labelled.
+
+| Stall | Cause | Evidence |
+|---|---|---|
+| A leader refuses each voter change as concurrent for 60 s, although the new voter has acknowledged the last entry | S20, at the wait that follows a timeout of the catch-up | With only upstream's fix of `Replicator.waitForCaughtUp`, the leader's trace is equal for 1,793 events. It then appends the joint configuration, and the run passes |
+| A former leader with the newest log never campaigns | S27 | The only voter C adds B, and steps down in the joint configuration. `handleStepDownTimeout` then checks the old voters too, which are C alone. Read in the log and the source, not tried with a fix |
+
 ## Left open
 
 - One SOFAJRaft seed once gave other traces when three workers ran it in a cold JVM. That fits the race in class initialization
