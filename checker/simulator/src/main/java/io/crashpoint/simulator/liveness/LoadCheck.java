@@ -39,6 +39,9 @@ public final class LoadCheck {
 
   private static final String LAGGING_PROBLEM = "the node did not catch up while writes continued";
 
+  private static final String THROTTLED_PROBLEM =
+      "settle_under_load is undecided: a node caught up only after repeated snapshot transfers, at a load that was reduced because the leader's disk kept growing; use a smaller snapshot.bytes";
+
   private record Acknowledgement(long timeMicros, long index) {}
 
   private final RunContext context;
@@ -109,13 +112,16 @@ public final class LoadCheck {
         reportStall(liveness, result);
       }
     }
-    boolean checked = isComplete(voters) && findSettingConflict() == null;
+    boolean undecided = isComplete(voters) && throttle.mayHideStall();
+    boolean checked = isComplete(voters) && !undecided && findSettingConflict() == null;
     validator.recordPrecondition(Precondition.LOAD_CATCH_UP, checked);
     validator.recordPrecondition(Precondition.LOAD_VOTER_CHANGE, checked && changeRequired);
     group.getTrace().removeObserver(observer);
     cluster.setSettling(false);
     if (settingConflict != null) {
       recorder.getStatistics().setUndecidedStall(settingConflict);
+    } else if (undecided) {
+      recorder.getStatistics().setUndecidedStall(THROTTLED_PROBLEM);
     }
   }
 
@@ -182,6 +188,10 @@ public final class LoadCheck {
       if (sent.message().kind() == Message.Kind.APPEND_REQUEST
           || sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK) {
         request.recordContact(sent.receiver());
+      }
+      if (sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK
+          && !NodeSet.contains(caughtUpNodes, sent.receiver())) {
+        throttle.recordChunk(sent.receiver(), sent.message().index());
       }
     } else if (event instanceof Event.InstallFinished
         || (event instanceof Event.SnapshotRestored

@@ -22,4 +22,18 @@ class LoadThrottleTest {
 
     assertThat(snapshotCount).isBetween(minCount, maxCount);
   }
+
+  @ParameterizedTest
+  @CsvSource({"0, 50, false", "1000000, 1, false", "1000000, 4, true"})
+  void onlyRepeatedTransfersAtALowerRateMayHideAStall(
+      long growthBytes, int transferCount, boolean expected) {
+    LoadThrottle throttle = new LoadThrottle(SNAPSHOT_BYTES);
+
+    for (int interval = 0; interval < 100; interval++) {
+      throttle.admitInterval(growthBytes * interval);
+      throttle.recordChunk(1, interval % transferCount);
+    }
+
+    assertThat(throttle.mayHideStall()).isEqualTo(expected);
+  }
 }
