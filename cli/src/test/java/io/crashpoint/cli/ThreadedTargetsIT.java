@@ -142,7 +142,7 @@ class ThreadedTargetsIT {
     RunOutcome outcome =
         Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE);
 
-    assertThat(outcome.verdict()).as(outcome.message()).isNotEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.verdict()).as(outcome.message()).isIn(Verdict.PASS, Verdict.VIOLATION);
   }
 
   @Test
