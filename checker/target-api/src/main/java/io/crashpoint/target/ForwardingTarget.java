@@ -69,8 +69,8 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
-  public int getAcceptedCommandBytes() {
-    return delegate.getAcceptedCommandBytes();
+  public int getAcceptedCommandBytes(NodeSettings settings) {
+    return delegate.getAcceptedCommandBytes(settings);
   }
 
   @Override

@@ -36,10 +36,10 @@ public interface TargetDeclarations {
   }
 
   /**
-   * Returns the size up to which an idle leader without faults accepts every command, whatever it
-   * has accepted before; 0 promises nothing.
+   * Returns the size up to which an idle leader with {@code settings} and without faults accepts
+   * every command, whatever it has accepted before; 0 promises nothing.
    */
-  default int getAcceptedCommandBytes() {
+  default int getAcceptedCommandBytes(NodeSettings settings) {
     return 0;
   }
 

@@ -54,7 +54,8 @@ final class RequiredDeclarations {
           case FINAL_READ -> listMissing(Capability.LINEARIZABLE_READS);
           case QUORUM_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
           case ACCEPTED_SIZE ->
-              listUnless(target.getAcceptedCommandBytes() > 0, "getAcceptedCommandBytes");
+              listUnless(
+                  target.getAcceptedCommandBytes(defaultSettings) > 0, "getAcceptedCommandBytes");
           case LOAD_CATCH_UP -> listMissing(Capability.PROGRESS_UNDER_LOAD);
           case LOAD_VOTER_CHANGE -> listMissing(ClaimLevel.VOTERS, Capability.PROGRESS_UNDER_LOAD);
           case MAJORITY_PROGRESS, SUCCESSOR_PROGRESS ->

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.trace.NodeSet;
 
@@ -29,8 +30,13 @@ final class LargeCommandCheck {
 
   void checkAcceptance() {
     ClusterNode leader = group.getLeader();
-    int acceptedBytes = leader == null ? 0 : leader.getRunningTarget().getAcceptedCommandBytes();
-    if (leader == null || acceptedBytes == 0 || leader.wasIoErrorInjected()) {
+    Incarnation incarnation = leader == null ? null : leader.findIncarnation();
+    if (leader == null || incarnation == null || leader.wasIoErrorInjected()) {
+      return;
+    }
+    int acceptedBytes =
+        leader.getRunningTarget().getAcceptedCommandBytes(incarnation.getSettings());
+    if (acceptedBytes == 0) {
       return;
     }
     group

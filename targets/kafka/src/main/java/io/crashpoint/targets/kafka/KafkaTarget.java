@@ -73,6 +73,12 @@ public final class KafkaTarget implements Target {
         batchBytes - MAX_BATCH_OVERHEAD_BYTES, Long.MAX_VALUE, batchBytes, Integer.MAX_VALUE);
   }
 
+  /** {@code BatchAccumulator} starts a new batch for a command that does not fit the open one. */
+  @Override
+  public int getAcceptedCommandBytes(NodeSettings settings) {
+    return getSizeLimits().maxCommandBytes();
+  }
+
   @Override
   public List<String> getDiskModels() {
     return List.of("process", "linux");

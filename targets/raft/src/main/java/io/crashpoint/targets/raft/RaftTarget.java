@@ -146,7 +146,7 @@ public final class RaftTarget implements Target {
 
   /** The compiler would copy the constant, and the build under test may have another. */
   @Override
-  public int getAcceptedCommandBytes() {
+  public int getAcceptedCommandBytes(NodeSettings settings) {
     try {
       return LogEntry.class.getField("MAX_COMMAND_BYTES").getInt(null);
     } catch (ReflectiveOperationException exception) {
