@@ -3,6 +3,8 @@
 #
 #   crashpoint check examples/nightly.yaml --seed "$(date +%Y%m%d)" --baseline last-night \
 #     --output tonight --time-limit 6h --coordinator URL
+#
+# nightly-raft.yaml shows what depends on the library: a canary, and snapshots beyond 2 GiB.
 version: 1
 min_runs: 2000000 # The search goes on until the time limit.
 
@@ -19,7 +21,7 @@ require:
     crash-in-recovery: 0.5%
     crash-in-install: 1%
   supported_situations: # Each is required unless the target's declarations rule it out.
-    retained-voter-crash-in-install: 2%
+    retained-voter-crash-in-install: 0.5%
     log-truncated: 1%
     io-error: 1%
     lost-disk: 0.1%
@@ -69,10 +71,3 @@ profiles:
     cluster: {voters: 5}
     traffic: {clients: [2, 8], keys: 1000, hot_key_percent: [0, 80], value_bytes: [16, 1000]}
     faults: {installs: 1, voter_changes: [1, 2], install_crash_percent: 100}
-
-  # For a library that streams its snapshots. One that holds them in memory needs a heap of many times this size.
-  # - name: large-snapshots
-  #   weight: 1
-  #   full_size: true
-  #   cluster: {voters: 5}
-  #   snapshot: {bytes: 2.3GB, chunk_bytes: 16MiB}

@@ -39,6 +39,9 @@ At first no real cluster's trace could pass, so a gate could not tell a complete
 send stops the merge, and a rule that needs an unrecorded event rejects; both leave `partial-pass`. The order is not that of real time,
 so it bounds no read, and the output lists that as `unchecked`. The unordered pass has already compared reads along messages.
 
+A trace of three server processes under load, with 5,493 events, passed once its incarnations were renumbered to 1 with retained disks. As recorded
+it stays a partial pass: on an empty disk the server cannot tell a first start from a lost disk, and counts from the clock.
+
 Like a trace with steps, a passing trace may be a prefix of the execution. The merge tries one order, so a complete trace may still get
 `partial-pass`. It costs one more read, and a set of the sent message ids.
 

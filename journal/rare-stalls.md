@@ -27,4 +27,12 @@ This was a false alarm. A recovery failed to rewrite 4,252 bytes on a full disk.
 the two, and also counted the failed recovery's own partial file as obsolete. It now takes the first failed write, counts what that recovery tried to write, and compares nothing
 across a power loss.
 
-`RareStallsIT` replays the three scenarios. Each failed before its fix.
+## Tests
+
+Each of the three recorded scenarios failed before its fix. Timings changed with simulation version 5, so each was replayed again with its fix removed.
+
+| Recording | Without the fix | Test now |
+|---|---|---|
+| The removed node's echo | Stalls | `RareStallsIT` |
+| The outdated candidate | Passes, also without the random term increment, and so do 428 other seeds of its script. Deleted | `ElectionAvailabilityTest.voterThatCannotReceiveRaisesItsTermOnceWithoutPreVote`. The fix is now a pre-vote after every failed election, and the test fails without it |
+| The power loss | Passes. Deleted | `FullDiskCheckTest`, which scripts the two recoveries and fails without the fix |

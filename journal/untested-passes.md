@@ -37,3 +37,11 @@ Moving every target's directory below the root would have changed the disk modul
 traces of Kafka and MicroRaft, whose adapters do the formatting themselves and promise nothing about it.
 So the Raft adapter alone passes a subdirectory, and declares `DURABLE_FORMAT`. File roles omit the
 subdirectory, so saved findings still apply. All 19 removals are now caught.
+
+## Requirements in a file for several targets
+
+To work with any target, `examples/nightly.yaml` first dropped six situations. `require.supported_situations` requires them again, unless a
+declaration of the target rules one out. A declaration cannot say how often a situation is reached: in 150 runs each, `raft` reached
+`retained-voter-crash-in-install` in 10 and MicroRaft in 2, so its share is 0.5% instead of 2%. On jgroups-raft the 11 runs that completed in 100 s
+all violated, and none was full-size, so that requirement is untested there. No declaration says whether a library streams its snapshots,
+and a canary belongs to one library, so both are in `examples/nightly-raft.yaml`.

@@ -1,7 +1,6 @@
 package io.crashpoint.cli;
 
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -10,20 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RareStallsIT {
   @TempDir Path directory;
 
-  @Test
-  void goodLibraryPasses() {
-    new Launcher(directory)
-        .runCommand("replay", getScenario("power-loss-after-full-disk"))
-        .assertStatus(0);
-  }
-
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "removed-node-echoes-lost-disk",
-        "outdated-candidate-has-faster-clock",
-        "stalled-disk-in-grown-pair"
-      })
+  @ValueSource(strings = {"removed-node-echoes-lost-disk", "stalled-disk-in-grown-pair"})
   void variantWithSmallGroupsPasses(String name) {
     Path library = Launcher.buildMutant("legal/small-groups");
     new Launcher(directory)

@@ -106,7 +106,7 @@ class ConfigReferenceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"retained-voter", "nightly", "merge-check", "full-size"})
+  @ValueSource(strings = {"retained-voter", "nightly", "nightly-raft", "merge-check", "full-size"})
   void schemaAndReaderAcceptExample(String name) throws IOException {
     Path file = ROOT.resolve("examples/" + name + ".yaml");
     assertThat(ConfigReader.read(file).profiles()).isNotEmpty();
