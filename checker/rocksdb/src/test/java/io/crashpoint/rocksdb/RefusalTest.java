@@ -1,5 +1,6 @@
 package io.crashpoint.rocksdb;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.rocksdb.engine.InvalidAccessException;
@@ -20,6 +21,8 @@ class RefusalTest {
     "unknown option, the option Options.setDbPaths",
     "fixed option, the option Options.setWalRecoveryMode with the value 3",
     "option string, the option Options.prefix_extractor",
+    "hashed scan from start, total_order_seek",
+    "hashed scan from key, total_order_seek",
     "property, the property rocksdb.num-snapshots"
   })
   void namesTheUnsupportedFeature(String feature, String expectedMessage) {
@@ -27,6 +30,13 @@ class RefusalTest {
             () -> Engine.EMULATED.runProgram(directory, "RefusedProgram", "useFeature", feature))
         .isInstanceOf(UnsupportedFeatureException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"totalOrder, 3", "samePrefix, 1"})
+  void scansAHashedMemtableIfTheOrderIsDefined(String mode, int expectedCount) throws Throwable {
+    assertThat(Engine.EMULATED.runProgram(directory, "RefusedProgram", "scanHashedMemtable", mode))
+        .hasSize(expectedCount);
   }
 
   @ParameterizedTest

@@ -75,13 +75,13 @@ final class IteratorMethods {
         call.getObject(0, Object.class) instanceof Transaction transaction
             ? transaction.createView(family, content)
             : () -> content;
-    boolean usesPrefix =
-        options.isEnabled("prefixsameasstart") && !options.isEnabled("totalorderseek");
+    int prefixLength = options.isEnabled("totalorderseek") ? 0 : family.getDescriptor().prefixLength();
     Cursor.Range range =
         new Cursor.Range(
             findBound(call, options.getLong("iteratelowerbound")),
             findBound(call, options.getLong("iterateupperbound")),
-            usesPrefix ? family.getDescriptor().prefixLength() : 0);
+            options.isEnabled("prefixsameasstart") ? prefixLength : 0,
+            family.getDescriptor().hashedMemtable() ? prefixLength : 0);
     return call.registerObject(new Cursor(call.getDatabase(), view, range));
   }
 

@@ -43,6 +43,11 @@ final class OptionMethods {
         call -> setOption(call, "useFixedLengthPrefixExtractor", call.getLong(1)));
     table.defineProcedure(
         DATABASE_OPTIONS,
+        "setMemTableFactory",
+        "JJ",
+        call -> setOption(call, "memTableFactory", call.getObject(1, OptionValues.class).getKind()));
+    table.defineProcedure(
+        DATABASE_OPTIONS,
         "prepareForBulkLoad",
         "J",
         call -> setOption(call, "disableAutoCompactions", true));

@@ -19,6 +19,10 @@ final class OptionValues {
     this.kind = kind;
   }
 
+  String getKind() {
+    return kind;
+  }
+
   void copyValues(OptionValues source) {
     valuesByKey.putAll(source.valuesByKey);
   }
@@ -93,6 +97,7 @@ final class OptionValues {
             : (MergeFunction) Objects.requireNonNullElse(operator, MergeFunction.NONE),
         getLong("writebuffersize"),
         !isEnabled("disableautocompactions"),
-        (int) getLong("usefixedlengthprefixextractor"));
+        (int) getLong("usefixedlengthprefixextractor"),
+        String.valueOf(findValue("memtablefactory")).matches("(?i).*hash.*"));
   }
 }

@@ -12,15 +12,16 @@ public final class Cursor {
    * @param lowerBound inclusive, or null
    * @param upperBound exclusive, or null
    * @param prefixLength with {@code prefix_same_as_start}, the length of the prefix; otherwise 0
+   * @param hashedLength the length of the prefix outside of which a hashed memtable has no order, or 0
    */
   public record Range(
-      byte @Nullable [] lowerBound, byte @Nullable [] upperBound, int prefixLength) {}
+      byte @Nullable [] lowerBound, byte @Nullable [] upperBound, int prefixLength, int hashedLength) {}
 
   private final Database database;
   private final Supplier<@Nullable Treap> content;
   private final Range range;
   private @Nullable Treap entry;
-  private byte[] prefix = {};
+  private byte[] seekKey = {};
 
   public Cursor(Database database, Supplier<@Nullable Treap> content, Range range) {
     this.database = database;
@@ -41,16 +42,22 @@ public final class Cursor {
     byte[] bound = direction > 0 ? range.lowerBound : range.upperBound;
     boolean outside =
         bound != null && (key == null || direction * Arrays.compareUnsigned(key, bound) <= 0);
+    if (range.hashedLength > 0 && key == null && bound == null) {
+      throw createUnorderedScanException();
+    }
     entry =
         Treap.findNearest(
             content.get(), outside ? bound : key, direction, !outside || direction > 0);
     if (entry != null) {
-      prefix = extractPrefix(key == null ? entry.key() : key);
+      seekKey = key == null ? entry.key() : key;
     }
     checkRange();
   }
 
   public void advanceEntry(int direction) {
+    if (!hasSeekPrefix(getEntry().key(), range.hashedLength)) {
+      throw createUnorderedScanException();
+    }
     entry = Treap.findNearest(content.get(), getEntry().key(), direction, false);
     checkRange();
   }
@@ -73,10 +80,16 @@ public final class Cursor {
   private boolean isInRange(byte[] key) {
     return (range.lowerBound == null || Arrays.compareUnsigned(key, range.lowerBound) >= 0)
         && (range.upperBound == null || Arrays.compareUnsigned(key, range.upperBound) < 0)
-        && Arrays.equals(prefix, extractPrefix(key));
+        && hasSeekPrefix(key, range.prefixLength);
   }
 
-  private byte[] extractPrefix(byte[] key) {
-    return Arrays.copyOf(key, Math.min(key.length, range.prefixLength));
+  private boolean hasSeekPrefix(byte[] key, int length) {
+    return Arrays.equals(
+        key, 0, Math.min(key.length, length), seekKey, 0, Math.min(seekKey.length, length));
+  }
+
+  private static UnsupportedFeatureException createUnorderedScanException() {
+    return new UnsupportedFeatureException(
+        "a scan of several prefixes without total_order_seek, which misses the keys of a hashed memtable");
   }
 }

@@ -237,12 +237,11 @@ public final class Database {
         });
   }
 
-  /** Flushes memtables only if some write has skipped the WAL. The WAL is not synced. */
+  /** Flushes only if some write has skipped the WAL; otherwise a deferred flush is cancelled. The WAL is not synced. */
   public void closeDatabase() throws IOException {
     runLocked(
         () -> {
           try {
-            waitForBackgroundWork();
             if (hasWritesWithoutWal && !options.avoidFlushDuringShutdown()) {
               flushFamilies(listFamilies());
             }

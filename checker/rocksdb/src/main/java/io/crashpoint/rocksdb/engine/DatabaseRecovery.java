@@ -18,6 +18,7 @@ final class DatabaseRecovery {
   /** Whether the replay has met a damaged record, and no later record has continued before it. */
   private boolean replayStopped;
 
+  private long damagedWalNumber;
   private long nextSequence = -1;
 
   DatabaseRecovery(Path directory, DatabaseOptions options, List<FamilyDescriptor> descriptors) {
@@ -70,6 +71,7 @@ final class DatabaseRecovery {
     for (String name : walNames) {
       replayWal(manifest, name);
     }
+    checkTablesAgainstWal(manifest);
     addMissingFamilies(manifest);
     if (!options.isReadOnly()) {
       fileNames.forEach(name -> manifest.reserveFileNumber(Manifest.parseFileNumber(name)));
@@ -138,7 +140,27 @@ final class DatabaseRecovery {
         }
       }
     }
-    replayStopped |= !content.isComplete();
+    if (!replayStopped && !content.isComplete()) {
+      replayStopped = true;
+      damagedWalNumber = number;
+    }
+  }
+
+  /**
+   * Refuses families that disagree after a damaged WAL. With {@code avoid_flush_during_recovery},
+   * crashes alone can leave a torn WAL behind a table file, which is no fault of the caller.
+   */
+  private void checkTablesAgainstWal(Manifest manifest) throws StatusException {
+    if (!replayStopped || options.avoidFlushDuringRecovery()) {
+      return;
+    }
+    for (ColumnFamily family : manifest.listFamilies()) {
+      if (family.firstWalNumber > damagedWalNumber && !family.tableNumbers.isEmpty()) {
+        throw new StatusException(
+            StatusException.Code.CORRUPTION,
+            "SST file is ahead of WALs in CF " + formatName(family.getDescriptor()));
+      }
+    }
   }
 
   private void addMissingFamilies(Manifest manifest) throws IOException {

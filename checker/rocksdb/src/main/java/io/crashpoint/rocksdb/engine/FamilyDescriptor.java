@@ -6,16 +6,18 @@ import java.nio.charset.StandardCharsets;
  * The name of a column family, and its options that change results or durability.
  *
  * @param prefixLength the length of the prefix extractor, or 0 without one
+ * @param hashedMemtable whether the memtable is a hash table of prefixes
  */
 public record FamilyDescriptor(
     byte[] name,
     MergeFunction mergeFunction,
     long writeBufferBytes,
     boolean automaticCompaction,
-    int prefixLength) {
+    int prefixLength,
+    boolean hashedMemtable) {
   /** Returns a descriptor with RocksDB's default options. */
   static FamilyDescriptor createDefault(byte[] name) {
-    return new FamilyDescriptor(name, MergeFunction.NONE, 64 << 20, true, 0);
+    return new FamilyDescriptor(name, MergeFunction.NONE, 64 << 20, true, 0, false);
   }
 
   public static byte[] getDefaultName() {

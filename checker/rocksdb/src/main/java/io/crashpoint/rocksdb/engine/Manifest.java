@@ -34,10 +34,12 @@ final class Manifest {
       throw new StatusException(
           StatusException.Code.CORRUPTION, "CURRENT in " + directory + " names no manifest");
     }
-    List<byte[]> records = RecordFiles.readRecords(directory.resolve(current.strip())).records();
-    if (records.isEmpty()) {
+    RecordFiles.Content content = RecordFiles.readRecords(directory.resolve(current.strip()));
+    List<byte[]> records = content.records();
+    // Each record is synced before the next is written, so only the last can be torn.
+    if (records.isEmpty() || content.hasLaterRecord()) {
       throw new StatusException(
-          StatusException.Code.CORRUPTION, "the manifest in " + directory + " has no record");
+          StatusException.Code.CORRUPTION, "the manifest in " + directory + " is empty or damaged");
     }
     ByteBuffer input = ByteBuffer.wrap(records.get(records.size() - 1));
     lastFileNumber = input.getLong();

@@ -1,5 +1,7 @@
 package io.crashpoint.rocksdb.engine;
 
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -22,8 +24,18 @@ import java.util.zip.CRC32C;
 public final class RecordFiles {
   private static final int HEADER_BYTES = 8;
 
-  /** The valid prefix of a file. {@code isComplete} is false if other bytes follow it. */
-  record Content(List<byte[]> records, boolean isComplete) {}
+  /** The valid prefix of a file, and the bytes that follow it. */
+  record Content(List<byte[]> records, ByteBuffer remainder) {
+    boolean isComplete() {
+      return !remainder.hasRemaining();
+    }
+
+    /** Returns whether a valid record follows the invalid one. */
+    boolean hasLaterRecord() {
+      return IntStream.range(1, remainder.limit())
+          .anyMatch(offset -> findRecord(remainder, offset) != null);
+    }
+  }
 
   private RecordFiles() {}
 
@@ -114,20 +126,23 @@ public final class RecordFiles {
   static Content readRecords(Path path) throws IOException {
     ByteBuffer input = ByteBuffer.wrap(readFile(path));
     List<byte[]> records = new ArrayList<>();
-    while (input.remaining() >= HEADER_BYTES) {
-      int length = input.getInt();
-      int checksum = input.getInt();
-      if (length <= 0 || length > input.remaining()) {
-        return new Content(records, false);
-      }
-      byte[] payload = new byte[length];
-      input.get(payload);
-      if (checksum != computeChecksum(payload)) {
-        return new Content(records, false);
-      }
+    for (byte[] payload; (payload = findRecord(input, input.position())) != null; ) {
       records.add(payload);
+      input.position(input.position() + HEADER_BYTES + payload.length);
     }
-    return new Content(records, !input.hasRemaining());
+    return new Content(records, input.slice());
+  }
+
+  /** Returns the payload of the valid record at {@code offset}, or null. */
+  private static byte @Nullable [] findRecord(ByteBuffer input, int offset) {
+    int maxLength = input.limit() - offset - HEADER_BYTES;
+    int length = maxLength > 0 ? input.getInt(offset) : 0;
+    if (length <= 0 || length > maxLength) {
+      return null;
+    }
+    byte[] payload = new byte[length];
+    input.get(offset + HEADER_BYTES, payload);
+    return computeChecksum(payload) == input.getInt(offset + Integer.BYTES) ? payload : null;
   }
 
   static byte[] encodeTable(List<Mutation> mutations) {
@@ -136,7 +151,7 @@ public final class RecordFiles {
 
   public static List<Mutation> readTable(Path path) throws IOException {
     Content content = readRecords(path);
-    if (!content.isComplete || content.records.size() != 1) {
+    if (!content.isComplete() || content.records.size() != 1) {
       throw new StatusException(
           StatusException.Code.CORRUPTION, "table file " + path + " is truncated or damaged");
     }

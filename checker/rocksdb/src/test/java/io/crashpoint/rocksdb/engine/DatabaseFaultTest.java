@@ -1,5 +1,7 @@
 package io.crashpoint.rocksdb.engine;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,7 +31,7 @@ class DatabaseFaultTest {
           .map(
               name ->
                   new FamilyDescriptor(
-                      name, MergeFunction.createAppender(new byte[0]), 1 << 20, true, 0))
+                      name, MergeFunction.createAppender(new byte[0]), 1 << 20, true, 0, false))
           .toList();
 
   /** Flushes after about one write in three. */
@@ -136,7 +138,71 @@ class DatabaseFaultTest {
         .containsExactly(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void aCloseWithoutFlushCancelsAFlushThatNobodyWaitsFor(boolean avoidsFlush, int expectedLength)
+      throws IOException {
+    Database database = openDatabase(new TestHost(), disk, true, avoidsFlush);
+    appendByte(database, 1, false, false);
+    database.deferFlush(database.listFamilies());
+
+    database.closeDatabase();
+
+    assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
+        .hasSize(expectedLength);
+  }
+
+  @Test
+  void damageBeforeTheLastManifestRecordFailsTheOpen() throws IOException {
+    Database database = openDatabase(new TestHost(), disk, true);
+    Path manifest = database.getDirectory().resolve(database.getFiles().getManifestName());
+    long lastRecordOffset = 0;
+    for (int count = 1; count <= 2; count++) {
+      lastRecordOffset = Files.size(manifest);
+      appendByte(database, count, false, false);
+      database.flushFamilies(database.listFamilies());
+    }
+    database.closeDatabase();
+
+    for (int offset = 0; offset < lastRecordOffset; offset++) {
+      invertBit(manifest, offset);
+      assertThatThrownBy(() -> openDatabase(new TestHost(), disk, true), "offset %s", offset)
+          .isInstanceOf(StatusException.class)
+          .hasMessageContaining("manifest");
+      invertBit(manifest, offset);
+    }
+  }
+
+  @Test
+  void aTableFileThatIsAheadOfADamagedWalFailsTheOpen() throws IOException {
+    Database database = openDatabase(new TestHost(), disk, false);
+    Path directory = database.getDirectory();
+    Path wal = directory.resolve(WriteAheadLog.selectNames(RecordFiles.listNames(directory)).get(0));
+    appendByte(database, 1, true, true);
+    appendByte(database, 2, true, true);
+    database.flushFamilies(List.of(database.getDefaultFamily()));
+    database.closeDatabase();
+
+    invertBit(wal, 10);
+
+    assertThatThrownBy(() -> openDatabase(new TestHost(), disk, false))
+        .isInstanceOf(StatusException.class)
+        .hasMessageContaining("SST file is ahead of WALs");
+  }
+
+  private static void invertBit(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[offset] ^= 1;
+    Files.write(file, bytes);
+  }
+
   private static Database openDatabase(EngineHost host, SimulatedDisk disk, boolean atomicFlush)
+      throws IOException {
+    return openDatabase(host, disk, atomicFlush, false);
+  }
+
+  private static Database openDatabase(
+      EngineHost host, SimulatedDisk disk, boolean atomicFlush, boolean avoidFlushDuringShutdown)
       throws IOException {
     DatabaseOptions options =
         new DatabaseOptions(
@@ -147,7 +213,7 @@ class DatabaseFaultTest {
             atomicFlush,
             false,
             false,
-            false,
+            avoidFlushDuringShutdown,
             false);
     return new Database(host, disk.getRoot().resolve("database"), options, FAMILIES);
   }

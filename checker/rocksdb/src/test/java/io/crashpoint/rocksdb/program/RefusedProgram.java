@@ -1,5 +1,8 @@
 package io.crashpoint.rocksdb.program;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.rocksdb.HashLinkedListMemTableConfig;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.ColumnFamilyOptions;
@@ -16,6 +19,34 @@ import org.rocksdb.WriteOptions;
 public final class RefusedProgram {
   private RefusedProgram() {}
 
+  /** Returns the keys that a scan of three prefixes visits. */
+  public static List<String> scanHashedMemtable(Path root, String mode) throws Exception {
+    Options options =
+        new Options()
+            .setCreateIfMissing(true)
+            .useFixedLengthPrefixExtractor(1)
+            .setMemTableConfig(new HashLinkedListMemTableConfig());
+    RocksDB database = RocksDB.open(options, root.toString());
+    for (byte prefix = 1; prefix <= 3; prefix++) {
+      database.put(new byte[] {prefix, 1}, new byte[0]);
+    }
+    RocksIterator iterator =
+        database.newIterator(
+            new ReadOptions()
+                .setTotalOrderSeek(mode.equals("totalOrder"))
+                .setPrefixSameAsStart(!mode.equals("fromKey")));
+    if (mode.equals("fromStart")) {
+      iterator.seekToFirst();
+    } else {
+      iterator.seek(new byte[] {1});
+    }
+    List<String> keys = new ArrayList<>();
+    for (; iterator.isValid(); iterator.next()) {
+      keys.add(Arrays.toString(iterator.key()));
+    }
+    return keys;
+  }
+
   public static List<String> useFeature(Path root, String feature) throws Exception {
     Options options = new Options().setCreateIfMissing(true);
     RocksDB database = RocksDB.open(options, root.toString());
@@ -28,6 +59,8 @@ public final class RefusedProgram {
           ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
               ApiProgram.createProperties("prefix_extractor", "fixed:4"));
       case "property" -> database.getProperty("rocksdb.num-snapshots");
+      case "hashed scan from start" -> scanHashedMemtable(root.resolve("hashed"), "fromStart");
+      case "hashed scan from key" -> scanHashedMemtable(root.resolve("hashed"), "fromKey");
       case "closed options" -> {
         WriteOptions writeOptions = new WriteOptions();
         writeOptions.close();
