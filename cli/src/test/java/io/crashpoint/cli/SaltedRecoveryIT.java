@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.model.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
@@ -31,8 +32,8 @@ class SaltedRecoveryIT {
   @ValueSource(strings = {"Kind.A.hashCode()", "String.class.hashCode()", "Kind.NAMES"})
   void reportsStoredValueThatDiffersInNewProcess(String expression) throws IOException {
     try (Build build = loadWorkload(expression)) {
-      assertThat(runScenario(build, false, RunListener.NONE).violation()).isNull();
-      assertThat(runScenario(build, true, RunListener.NONE).violation().message())
+      assertThat(runScenario(build, false).violation()).isNull();
+      assertThat(runScenario(build, true).violation().message())
           .contains("other identity hash codes", "unknown tag");
     }
   }
@@ -40,31 +41,39 @@ class SaltedRecoveryIT {
   @Test
   void passesValueThatIsOnlyLookedUpByHash() throws IOException {
     try (Build build = loadWorkload("Kind.TAGS.get(List.of(Kind.A))")) {
-      assertThat(runScenario(build, true, RunListener.NONE).violation()).isNull();
+      assertThat(runScenario(build, true).violation()).isNull();
+    }
+  }
+
+  @Test
+  void recoveryThatCannotBeCheckedIsNoPass() throws IOException {
+    try (Build build = loadWorkload("Kind.A.hashCode()", "new ProcessBuilder().environment()")) {
+      RunOutcome outcome = runScenario(build, true);
+
+      assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(outcome.message()).contains("jvm.salted_recovery", "ProcessBuilder");
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"raft", "microraft", "sofajraft"})
   void passLeavesTraceUnchanged(String targetName) {
-    StringBuilder log = new StringBuilder();
-    RunListener listener =
-        new RunListener() {
-          @Override
-          public void onLog(long timeMicros, int node, String text) {
-            log.append(text);
-          }
-        };
     try (Build build =
         Build.loadBuild(TargetBundle.locate(Main.getHome(), targetName, List.of()))) {
-      assertThat(runScenario(build, true, listener).traceDigest())
-          .isEqualTo(runScenario(build, false, RunListener.NONE).traceDigest());
+      RunOutcome outcome = runScenario(build, true);
+
+      assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+      assertThat(outcome.traceDigest())
+          .isEqualTo(runScenario(build, false).traceDigest());
     }
-    assertThat(log).doesNotContain("salted_recovery was skipped");
   }
 
-  /** The workload stores {@code expression} at its first start, and expects it at each other. */
   private Build loadWorkload(String expression) throws IOException {
+    return loadWorkload(expression, "throw new IOException(\"unknown tag\")");
+  }
+
+  /** The workload stores {@code expression}, and runs {@code statement} if a start finds another. */
+  private Build loadWorkload(String expression, String statement) throws IOException {
     String members =
         """
         enum Kind {
@@ -76,17 +85,17 @@ class SaltedRecoveryIT {
           Path file = directory.resolve("tag");
           String tag = (%s) + "";
           if (Files.notExists(file)) Files.writeString(file, tag);
-          if (!Files.readString(file).equals(tag)) throw new IOException("unknown tag");
+          if (!Files.readString(file).equals(tag)) %s;
         }
         """
-            .formatted(expression);
+            .formatted(expression, statement);
     Path target = StartupWorkload.buildTarget(directory, "raft", members);
     return Build.loadBuild(TargetBundle.locate(Main.getHome(), target.toString(), List.of()));
   }
 
-  private static RunOutcome runScenario(Build build, boolean isSalted, RunListener listener) {
+  private static RunOutcome runScenario(Build build, boolean isSalted) {
     String text = SCENARIO.formatted(isSalted);
     return Simulation.runScenario(
-        build.target(), build.createScenario(ConfigReader.parse("test", text)), listener);
+        build.target(), build.createScenario(ConfigReader.parse("test", text)), RunListener.NONE);
   }
 }

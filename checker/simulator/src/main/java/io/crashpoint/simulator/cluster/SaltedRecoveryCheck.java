@@ -42,28 +42,34 @@ public final class SaltedRecoveryCheck {
             .createImage(DiskModel.PROCESS, Loss.NONE);
   }
 
-  /** Runs the check between two tasks, if the scenario asks for it. A pass leaves no event. */
-  public static void checkNodes(RunContext context, ConsensusGroup group) {
+  /**
+   * Runs the check between two tasks, if the scenario asks for it. A pass leaves no event.
+   *
+   * @return why the check could not run, or null
+   */
+  public static @Nullable String checkNodes(RunContext context, ConsensusGroup group) {
     if (!context.scenario().settings().getValue(JvmSettings.SALTED_RECOVERY)
         || context.getSetting(ClusterSettings.UPGRADE_FROM) != 0) {
-      return;
+      return null;
     }
     for (ClusterNode node : group.getCluster().getNodes()) {
       if (!context.queue().isHalted() && group.getAppliedCommandIndex(node) >= 0) {
-        new SaltedRecoveryCheck(context, group, node).checkNode();
+        SaltedRecoveryCheck check = new SaltedRecoveryCheck(context, group, node);
+        String problem;
+        try {
+          problem = check.findProblem(context.target()::getSaltedCopy);
+        } catch (IllegalArgumentException | IllegalStateException exception) {
+          // For example, a JVM loads a native library only once. That is no failure of the target.
+          return "the recovery in a second class loader could not run, and jvm.salted_recovery: false omits it: "
+              + exception.getMessage();
+        }
+        check.reportProblem(problem);
       }
     }
+    return null;
   }
 
-  private void checkNode() {
-    String problem;
-    try {
-      problem = findProblem(context.target()::getSaltedCopy);
-    } catch (IllegalArgumentException | IllegalStateException unloadable) {
-      // For example, a JVM loads a native library only once. That is no failure of the target.
-      node.writeLog("jvm.salted_recovery was skipped: " + unloadable.getMessage() + "\n");
-      return;
-    }
+  private void reportProblem(@Nullable String problem) {
     // A problem of both recoveries has another cause, which the search finds with a real crash.
     if (problem != null && findProblem(context::target) == null) {
       FailureCause cause =
