@@ -1,9 +1,9 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.model.Verdict;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.simulator.RunOutcome;
@@ -63,8 +63,7 @@ class SaltedRecoveryIT {
       RunOutcome outcome = runScenario(build, true);
 
       assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
-      assertThat(outcome.traceDigest())
-          .isEqualTo(runScenario(build, false).traceDigest());
+      assertThat(outcome.traceDigest()).isEqualTo(runScenario(build, false).traceDigest());
     }
   }
 
@@ -72,7 +71,9 @@ class SaltedRecoveryIT {
     return loadWorkload(expression, "throw new IOException(\"unknown tag\")");
   }
 
-  /** The workload stores {@code expression}, and runs {@code statement} if a start finds another. */
+  /**
+   * The workload stores {@code expression}, and runs {@code statement} if a start finds another.
+   */
   private Build loadWorkload(String expression, String statement) throws IOException {
     String members =
         """

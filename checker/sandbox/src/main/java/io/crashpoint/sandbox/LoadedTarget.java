@@ -9,6 +9,7 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.workload.Workload;
+import io.crashpoint.trace.ClaimLevel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -72,6 +73,7 @@ public final class LoadedTarget implements Closeable {
       TargetBundle bundle, CoverageLevel level, RewrittenClasses classes) {
     LoadedTarget build = loadBuild(bundle, level, classes);
     try {
+      checkClaimLevel(bundle, build.target);
       if (build.workload != null) {
         // Every run needs it, so a failure to load it is an error of the input.
         var unused = build.getSaltedCopy();
@@ -89,6 +91,16 @@ public final class LoadedTarget implements Closeable {
     } catch (RuntimeException exception) {
       build.close();
       throw exception;
+    }
+  }
+
+  /** Without decoded messages, the rules about them would pass without having checked anything. */
+  private static void checkClaimLevel(TargetBundle bundle, Target target) {
+    if (target.usesSockets()
+        && target.getProtocolProfile().claimLevel().includes(ClaimLevel.MESSAGES)) {
+      throw new IllegalArgumentException(
+          "target '%s' uses sockets and declares the claim level %s, but the checker does not decode their bytes; declare at most VOTERS"
+              .formatted(bundle.name(), target.getProtocolProfile().claimLevel()));
     }
   }
 

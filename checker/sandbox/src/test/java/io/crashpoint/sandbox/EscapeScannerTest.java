@@ -3,6 +3,7 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,8 +33,18 @@ class EscapeScannerTest {
         .anyMatch(line -> line.matches(".*\\.closeConcurrently\\(.*threads=simulated.*"));
   }
 
-  private List<String> scanFixture(ThreadMode mode) throws Exception {
-    return EscapeScanner.scanBundle(FixtureBundle.createBundle(home.resolve(mode.name()), mode))
+  @Test
+  void omitsOnlyTheSocketCallsThatAreSimulated() throws Exception {
+    assertThat(scanFixture(ThreadMode.SIMULATED))
+        .anyMatch(line -> line.contains(".SocketPrograms."));
+    assertThat(scanFixture(ThreadMode.SIMULATED, "sockets=simulated"))
+        .noneMatch(line -> line.matches(".*\\.(Socket|Channel|Selector)Programs\\..*"))
+        .anyMatch(line -> line.contains(".openDatagramSocket("));
+  }
+
+  private List<String> scanFixture(ThreadMode mode, String... policyLines) throws Exception {
+    return EscapeScanner.scanBundle(
+            FixtureBundle.createBundle(Files.createTempDirectory(home, null), mode, policyLines))
         .entrySet()
         .stream()
         .flatMap(entry -> entry.getValue().stream().map(site -> site + ": " + entry.getKey()))

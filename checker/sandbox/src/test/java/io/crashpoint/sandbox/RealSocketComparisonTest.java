@@ -2,6 +2,7 @@ package io.crashpoint.sandbox;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.sandbox.fixture.CallLog;
 import io.crashpoint.sandbox.fixture.ChannelPrograms;
 import io.crashpoint.sandbox.fixture.SelectorPrograms;
 import io.crashpoint.sandbox.fixture.SocketPrograms;
@@ -27,6 +28,7 @@ class RealSocketComparisonTest {
 
   @BeforeAll
   static void loadTarget(@TempDir Path home) throws Exception {
+    CallLog.kernelWaits = new LinuxKernelWaits();
     target =
         LoadedTarget.load(
             FixtureBundle.createBundle(home, ThreadMode.SIMULATED, "sockets=simulated"));

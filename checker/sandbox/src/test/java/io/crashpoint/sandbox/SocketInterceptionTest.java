@@ -3,14 +3,20 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.fixture.MessageClaimingTarget;
+import io.crashpoint.sandbox.fixture.RareCallLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.target.Target;
 import java.io.File;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +70,30 @@ class SocketInterceptionTest {
   @Test
   void targetDeclaresItsSockets() {
     assertThat(target.getTarget().usesSockets()).isTrue();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void streamOfFileChannelAwaitsConcurrentClose(@TempDir Path directory) throws Exception {
+    assertThat(
+            new FixtureNode(1)
+                .callMethod(target, "RareCallLibrary.closeConcurrently", "/", "channelStream"))
+        .isEqualTo(RareCallLibrary.closeConcurrently(directory.toString(), "channelStream"));
+  }
+
+  @Test
+  void claimOfMessagesIsRefused(@TempDir Path home) throws Exception {
+    FixtureBundle.createBundle(home, ThreadMode.SIMULATED, "sockets=simulated");
+    FixtureBundle.writeJar(
+        home.resolve("targets/fixture/adapter/a.jar"),
+        Map.of(
+            "META-INF/services/" + Target.class.getName(),
+            MessageClaimingTarget.class.getName().getBytes(StandardCharsets.UTF_8)),
+        0);
+
+    assertThatThrownBy(() -> LoadedTarget.load(TargetBundle.locate(home, "fixture", List.of())))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("claim level MESSAGES", "VOTERS");
   }
 
   @Test

@@ -75,7 +75,8 @@ final class IteratorMethods {
         call.getObject(0, Object.class) instanceof Transaction transaction
             ? transaction.createView(family, content)
             : () -> content;
-    int prefixLength = options.isEnabled("totalorderseek") ? 0 : family.getDescriptor().prefixLength();
+    int prefixLength =
+        options.isEnabled("totalorderseek") ? 0 : family.getDescriptor().prefixLength();
     Cursor.Range range =
         new Cursor.Range(
             findBound(call, options.getLong("iteratelowerbound")),

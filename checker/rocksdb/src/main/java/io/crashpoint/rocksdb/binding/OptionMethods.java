@@ -45,7 +45,8 @@ final class OptionMethods {
         DATABASE_OPTIONS,
         "setMemTableFactory",
         "JJ",
-        call -> setOption(call, "memTableFactory", call.getObject(1, OptionValues.class).getKind()));
+        call ->
+            setOption(call, "memTableFactory", call.getObject(1, OptionValues.class).getKind()));
     table.defineProcedure(
         DATABASE_OPTIONS,
         "prepareForBulkLoad",

@@ -12,10 +12,14 @@ public final class Cursor {
    * @param lowerBound inclusive, or null
    * @param upperBound exclusive, or null
    * @param prefixLength with {@code prefix_same_as_start}, the length of the prefix; otherwise 0
-   * @param hashedLength the length of the prefix outside of which a hashed memtable has no order, or 0
+   * @param hashedLength the length of the prefix outside of which a hashed memtable has no order,
+   *     or 0
    */
   public record Range(
-      byte @Nullable [] lowerBound, byte @Nullable [] upperBound, int prefixLength, int hashedLength) {}
+      byte @Nullable [] lowerBound,
+      byte @Nullable [] upperBound,
+      int prefixLength,
+      int hashedLength) {}
 
   private final Database database;
   private final Supplier<@Nullable Treap> content;

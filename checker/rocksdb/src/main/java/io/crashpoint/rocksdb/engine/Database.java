@@ -237,7 +237,10 @@ public final class Database {
         });
   }
 
-  /** Flushes only if some write has skipped the WAL; otherwise a deferred flush is cancelled. The WAL is not synced. */
+  /**
+   * Flushes only if some write has skipped the WAL; otherwise a deferred flush is cancelled. The
+   * WAL is not synced.
+   */
   public void closeDatabase() throws IOException {
     runLocked(
         () -> {

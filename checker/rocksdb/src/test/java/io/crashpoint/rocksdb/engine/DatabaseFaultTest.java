@@ -1,7 +1,5 @@
 package io.crashpoint.rocksdb.engine;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +12,8 @@ import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.rocksdb.TestHost;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -177,7 +177,8 @@ class DatabaseFaultTest {
   void aTableFileThatIsAheadOfADamagedWalFailsTheOpen() throws IOException {
     Database database = openDatabase(new TestHost(), disk, false);
     Path directory = database.getDirectory();
-    Path wal = directory.resolve(WriteAheadLog.selectNames(RecordFiles.listNames(directory)).get(0));
+    Path wal =
+        directory.resolve(WriteAheadLog.selectNames(RecordFiles.listNames(directory)).get(0));
     appendByte(database, 1, true, true);
     appendByte(database, 2, true, true);
     database.flushFamilies(List.of(database.getDefaultFamily()));

@@ -1,12 +1,12 @@
 package io.crashpoint.rocksdb.program;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import org.rocksdb.HashLinkedListMemTableConfig;
-import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DbPath;
+import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;

@@ -101,7 +101,7 @@ public final class SocketCalls {
   public static OutputStream newOutputStream(WritableByteChannel channel) {
     return channel instanceof SimulatedSocketChannel simulated
         ? simulated.createStreams().createOutput()
-        : Channels.newOutputStream(channel);
+        : StreamCalls.newOutputStream(channel);
   }
 
   /** A static initializer that all nodes share gets the loopback address. */

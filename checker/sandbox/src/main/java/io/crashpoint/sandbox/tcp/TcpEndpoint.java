@@ -41,6 +41,7 @@ public final class TcpEndpoint extends TcpSocket {
   private boolean aborted;
   private boolean outputShutdown;
   private boolean finReceived;
+  private boolean retransmissionScheduled;
   private int windowBytes;
   private int unreportedBytes;
   private int probeTimerNumber;
@@ -290,6 +291,25 @@ public final class TcpEndpoint extends TcpSocket {
       peer.receiveSyn(this, remote);
     } else {
       Objects.requireNonNull(peer).receiveSegment(segment);
+    }
+    if (!retransmissionScheduled
+        && remoteHost != host
+        && !isAborted()
+        && (peer.isAborted() || !remoteHost.canReach(host))) {
+      retransmissionScheduled = true;
+      links.scheduleAt(
+          links.getNowMicros() + links.getMaxRetransmissionMicros(), this::retransmitSegment);
+    }
+  }
+
+  /**
+   * Linux repeats a segment that has arrived until an acknowledgement or a reset returns. The peer
+   * has its bytes or has lost the connection, so a probe stands for the copy.
+   */
+  private void retransmitSegment() {
+    retransmissionScheduled = false;
+    if (!isAborted() && !isClosed() && sendQueue.isEmpty()) {
+      sendQueue.addSegment(Kind.PROBE);
     }
   }
 

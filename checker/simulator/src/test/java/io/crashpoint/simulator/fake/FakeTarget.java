@@ -4,6 +4,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
@@ -30,7 +31,8 @@ public final class FakeTarget implements Target {
 
   @Override
   public ProtocolProfile getProtocolProfile() {
-    return ProtocolProfile.JOINT_CONSENSUS;
+    return ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(
+        usesSockets() ? ClaimLevel.VOTERS : ClaimLevel.LOG);
   }
 
   @Override

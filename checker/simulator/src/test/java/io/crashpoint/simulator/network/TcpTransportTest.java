@@ -37,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Injects faults into a connection from node A to node B. */
 class TcpTransportTest {
@@ -129,6 +131,56 @@ class TcpTransportTest {
     assertFailure(readByte(nodeA, client), "Read timed out");
     assertThat(writeBytes(nodeA, client, new byte[1])).isCompleted();
     assertFailure(readByte(nodeA, client), "Connection reset");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unacknowledgedWriteLearnsOfAPowerLossAfterAOneWayPartition(boolean writesFirst) {
+    connectNodes("");
+    cluster.getNetwork().blockLinks(0b10, 0b01);
+    if (writesFirst) {
+      writeBytes(nodeA, client, new byte[1]);
+    }
+    crashNode(nodeB, FaultKind.POWER_LOSS);
+    nodeB.start();
+    if (!writesFirst) {
+      writeBytes(nodeA, client, new byte[1]);
+    }
+    CompletableFuture<?> read = readByte(nodeA, client);
+    advanceSeconds(5);
+    assertThat(read).isNotDone();
+
+    cluster.getNetwork().connectNodes(0b11);
+    advanceSeconds(5);
+
+    assertFailure(read, "Connection reset");
+  }
+
+  @Test
+  void connectIsRefusedAfterAOneWayPartition() {
+    connectNodes("");
+    cluster.getNetwork().blockLinks(0b10, 0b01);
+    CompletableFuture<?> connect = startCall(nodeA, () -> new SimulatedSocket("node-b", PORT + 1));
+    assertThat(connect).isNotDone();
+
+    cluster.getNetwork().connectNodes(0b11);
+    advanceSeconds(5);
+
+    assertFailure(connect, "Connection refused");
+  }
+
+  @Test
+  void oneWayPartitionKeepsTheConnectionOfLivingPeers() {
+    connectNodes("");
+    cluster.getNetwork().blockLinks(0b10, 0b01);
+    writeBytes(nodeA, client, new byte[] {7});
+    advanceSeconds(5);
+    cluster.getNetwork().connectNodes(0b11);
+    advanceSeconds(5);
+    writeBytes(nodeA, client, new byte[] {8});
+
+    assertThat(readByte(nodeB, server)).isCompletedWithValue(7);
+    assertThat(readByte(nodeB, server)).isCompletedWithValue(8);
   }
 
   @Test
