@@ -45,6 +45,7 @@ In 171, some disk held the last write: 147 kept it, the 24 with over two empty d
   rollback of the other first. Then the nodes are lost and none leads. Either way at most one history serves.
 - The first version of that test compacted its logs, and the export did not see the conflict. The term of a compacted entry is unknown.
   A node whose snapshot is behind the leader's is in the same position: it installs the leader's history and does not stop.
+  That was taken for a limit, and was a [bug](bugs/compacted-history-replaces-committed-one.md).
 - The export first failed on a directory without `snapshot/`. A start creates that directory, and some copy tools omit empty ones.
 
 ## Group sizes

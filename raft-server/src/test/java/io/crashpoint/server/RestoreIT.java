@@ -1,6 +1,7 @@
 package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
@@ -136,5 +137,36 @@ class RestoreIT extends RollbackFixture {
     cluster.killNodes(0, 1, 2);
     ValidationResult result = cluster.validateTrace();
     assertThat(result.verdict()).as("%s", result).isIn(Verdict.PARTIAL_PASS, expectedVerdict);
+  }
+
+  /** The node's own trace proves the loss, which no volume snapshot explains. */
+  @Test
+  void lostEntriesNeverPassAndFailToBeViolationBecauseOfOpenBug() throws Exception {
+    cluster = new TestCluster(directory.resolve("cluster"), 3, ServerSettings.DEFAULTS);
+    cluster.startNodes(0, 1, 2);
+    cluster.waitUntilConfirmed(0, 1, 2);
+    int follower = (cluster.waitForLeader(0) + 1) % 3;
+    cluster.killNodes(follower);
+    Path nodeDirectory = cluster.directory.getNodeDirectory(follower);
+    TestCluster.copyTree(nodeDirectory, getCopyDirectory(follower));
+    cluster.startNodes(follower);
+    cluster.waitUntilConfirmed(follower);
+    for (int index = 0; index < 100; index++) {
+      cluster.retryRequest(follower, "PUT", KEY, "value " + index);
+    }
+    cluster.killNodes(follower);
+    byte[] position = Files.readAllBytes(nodeDirectory.resolve("incarnation"));
+    cluster.restoreVolumeSnapshot(follower, getCopyDirectory(follower));
+    Files.write(nodeDirectory.resolve("incarnation"), position);
+
+    cluster.startNodes(follower);
+
+    cluster.waitUntilConfirmed(follower);
+    cluster.killNodes(0, 1, 2);
+    ValidationResult result = cluster.validateTrace();
+    assertThat(result.verdict()).as("%s", result).isIn(Verdict.INCONCLUSIVE, Verdict.VIOLATION);
+    assertThatThrownBy(() -> assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION))
+        .as("expected failure: journal/bugs/trace-beside-storage-hides-violation.md")
+        .isInstanceOf(AssertionError.class);
   }
 }

@@ -16,26 +16,39 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConflictingHistoryTest {
   private static final int C = 2;
 
-  /** The log is retained: the term of a compacted entry is unknown, and so is its conflict. */
-  private static final RaftSettings SETTINGS = TestCluster.SETTINGS.withSnapshotPolicy(0, 100);
-
   @TempDir Path directory;
 
   /** Enough restarts that each of the two histories has the higher term in some case. */
   @ParameterizedTest
-  @CsvSource({"1,1", "1,8", "8,1"})
-  void atMostOneHistoryServes(int abandonedRestartCount, int laterRestartCount) throws IOException {
-    try (TestCluster cluster = TestCluster.startServing(directory, SETTINGS, 3, 3)) {
+  @CsvSource({
+    "1, 1, 100, b, c",
+    "1, 8, 100, b, c",
+    "8, 1, 100, b, c",
+    // The longer history has compacted the index at which the other ends.
+    "1, 1, 0, bbbbbbbbbbbbbb, c",
+    "8, 1, 0, bbbbbbbbbbbbbb, c",
+    "0, 1, 0, b, cccccccccccccc",
+    "1, 4, 0, b, cccccccccccccc"
+  })
+  void atMostOneHistoryServes(
+      int abandonedRestartCount,
+      int laterRestartCount,
+      int retainedEntries,
+      String abandonedText,
+      String laterText)
+      throws IOException {
+    RaftSettings settings = TestCluster.SETTINGS.withSnapshotPolicy(0, retainedEntries);
+    try (TestCluster cluster = TestCluster.startServing(directory, settings, 3, 3)) {
       for (int nodeId = 0; nodeId <= C; nodeId++) {
         TestFiles.copyTree(cluster.getDirectory(nodeId), directory.resolve("old-" + nodeId));
       }
-      commitText(cluster, abandonedRestartCount, "b");
+      commitText(cluster, abandonedRestartCount, abandonedText);
       Path abandoned = directory.resolve("abandoned");
       TestFiles.copyTree(cluster.getDirectory(C), abandoned);
       for (int nodeId = 0; nodeId <= C; nodeId++) {
         TestFiles.replaceTree(directory.resolve("old-" + nodeId), cluster.getDirectory(nodeId));
       }
-      commitText(cluster, laterRestartCount, "c");
+      commitText(cluster, laterRestartCount, laterText);
       TestFiles.replaceTree(abandoned, cluster.getDirectory(C));
 
       List<Path> directories = List.of(cluster.getDirectory(0), abandoned);

@@ -34,7 +34,16 @@ class MessageCodecTest {
           new Message.AppendAccepted(7, 9),
           new Message.AppendRejected(4, 2, 9),
           new Message.SnapshotChunk(
-              new SnapshotMetadata(7, 3, JOINT), 1L << 33, new byte[5], -1, true),
+              new SnapshotMetadata(
+                  7,
+                  3,
+                  JOINT,
+                  List.of(
+                      new SnapshotMetadata.TermStart(2, 1), new SnapshotMetadata.TermStart(5, 3))),
+              1L << 33,
+              new byte[5],
+              -1,
+              true),
           new Message.ChunkRequest(7, 1L << 33),
           new Message.TimeoutNow(),
           new Message.StampNotice());

@@ -6,7 +6,9 @@ import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.SnapshotMetadata;
 import io.crashpoint.raft.StorageStamp;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 
@@ -20,6 +22,7 @@ public final class Encoding {
   private static final byte COMMAND = 1;
   private static final byte CONFIGURATION_CHANGE = 2;
   private static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES + 1;
+  private static final int TERM_START_BYTES = 2 * Long.BYTES;
 
   public static final int CLUSTER_ID_BYTES = 2 * Long.BYTES;
   public static final int STAMP_BYTES = 3 * Long.BYTES + 1;
@@ -121,7 +124,10 @@ public final class Encoding {
   }
 
   public static int getSize(SnapshotMetadata metadata) {
-    return 2 * Long.BYTES + getSize(metadata.configuration());
+    return 2 * Long.BYTES
+        + getSize(metadata.configuration())
+        + Integer.BYTES
+        + TERM_START_BYTES * metadata.termStarts().size();
   }
 
   public static int getSize(LogEntry entry) {
@@ -164,9 +170,24 @@ public final class Encoding {
   public static void putMetadata(ByteBuffer buffer, SnapshotMetadata metadata) {
     buffer.putLong(metadata.index()).putLong(metadata.term());
     putConfiguration(buffer, metadata.configuration());
+    buffer.putInt(metadata.termStarts().size());
+    for (SnapshotMetadata.TermStart start : metadata.termStarts()) {
+      buffer.putLong(start.index()).putLong(start.term());
+    }
   }
 
   public static SnapshotMetadata getMetadata(ByteBuffer buffer) {
+    SnapshotMetadata metadata = getMetadataWithoutTermStarts(buffer);
+    List<SnapshotMetadata.TermStart> termStarts = new ArrayList<>();
+    for (int count = getLength(buffer, TERM_START_BYTES); count > 0; count--) {
+      termStarts.add(new SnapshotMetadata.TermStart(getCounter(buffer), getCounter(buffer)));
+    }
+    return new SnapshotMetadata(
+        metadata.index(), metadata.term(), metadata.configuration(), termStarts);
+  }
+
+  /** Reads the fields that a snapshot file of version 1 has. */
+  public static SnapshotMetadata getMetadataWithoutTermStarts(ByteBuffer buffer) {
     return new SnapshotMetadata(getCounter(buffer), getCounter(buffer), getConfiguration(buffer));
   }
 

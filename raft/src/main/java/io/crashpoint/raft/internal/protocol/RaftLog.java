@@ -8,6 +8,7 @@ import io.crashpoint.raft.internal.log.EntryBuffer;
 import io.crashpoint.raft.internal.log.SpilledEntries;
 import io.crashpoint.raft.internal.storage.SnapshotReader;
 import io.crashpoint.raft.internal.storage.StoredHistory;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * index within them. Every change is reported to the listener before it is queued for storage.
  */
 final class RaftLog {
+  /** Each chunk of a transfer carries them, in 4 KiB. */
+  private static final int MAX_TERM_START_COUNT = 256;
+
   private final NodeContext context;
   private final Runnable onCommit;
   private final EntryBuffer entries = new EntryBuffer();
@@ -96,6 +100,23 @@ final class RaftLog {
   /** Returns whether the history contains a leader's entry. Compacted entries are committed. */
   boolean containsEntry(long index, long term) {
     return index < getBaseIndex() || (index <= getLastIndex() && getTerm(index) == term);
+  }
+
+  /** Returns the newest terms of the history through {@code lastIndex}, for a snapshot. */
+  List<SnapshotMetadata.TermStart> listTermStarts(long lastIndex) {
+    List<SnapshotMetadata.TermStart> starts =
+        new ArrayList<>(
+            snapshot == null
+                ? List.of(new SnapshotMetadata.TermStart(0, 0))
+                : snapshot.termStarts());
+    long term = starts.get(starts.size() - 1).term();
+    for (long index = getSnapshotIndex() + 1; index <= lastIndex; index++) {
+      if (getTerm(index) != term) {
+        term = getTerm(index);
+        starts.add(new SnapshotMetadata.TermStart(index, term));
+      }
+    }
+    return starts.subList(Math.max(0, starts.size() - MAX_TERM_START_COUNT), starts.size());
   }
 
   long getDurableIndex() {

@@ -21,7 +21,8 @@ import java.nio.file.Path;
  */
 record SnapshotFooter(SnapshotMetadata metadata, long dataBytes, int blockBytes, int[] checksums) {
   private static final int MAGIC = 0x4350534e;
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+  private static final int VERSION_WITHOUT_TERM_STARTS = 1;
   private static final int FIXED_BYTES = 6 * Integer.BYTES + Long.BYTES;
 
   ByteBuffer encodeFooter() {
@@ -59,10 +60,19 @@ record SnapshotFooter(SnapshotMetadata metadata, long dataBytes, int blockBytes,
     }
   }
 
+  private static SnapshotMetadata decodeMetadata(ByteBuffer buffer) {
+    if (buffer.limit() >= Long.BYTES
+        && buffer.getInt(Integer.BYTES) == VERSION_WITHOUT_TERM_STARTS) {
+      Encoding.verifyFormat(buffer, MAGIC, VERSION_WITHOUT_TERM_STARTS);
+      return Encoding.getMetadataWithoutTermStarts(buffer);
+    }
+    Encoding.verifyFormat(buffer, MAGIC, VERSION);
+    return Encoding.getMetadata(buffer);
+  }
+
   private static SnapshotFooter decodeFooter(byte[] bytes, long footerOffset) {
     ByteBuffer buffer = Encoding.verifyChecksum(bytes);
-    Encoding.verifyFormat(buffer, MAGIC, VERSION);
-    SnapshotMetadata metadata = Encoding.getMetadata(buffer);
+    SnapshotMetadata metadata = decodeMetadata(buffer);
     long dataBytes = buffer.getLong();
     int blockBytes = buffer.getInt();
     int[] checksums = new int[Encoding.getLength(buffer, Integer.BYTES)];

@@ -2,6 +2,7 @@ package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.LogEntry;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +17,13 @@ public record StoredHistory(
     return baseIndex + entries.size();
   }
 
-  /** The term of a compacted entry is unknown, but is at most that of the log's base. */
+  /** A compacted entry counts as contained unless the base or the snapshot rules it out. */
   boolean containsEntry(long index, long term) {
-    return index < baseIndex ? term <= baseTerm : index <= getLastIndex() && getTerm(index) == term;
+    if (index < baseIndex) {
+      return term <= baseTerm
+          && Objects.requireNonNull(snapshot).getMetadata().mayContainEntry(index, term);
+    }
+    return index <= getLastIndex() && getTerm(index) == term;
   }
 
   long getTerm(long index) {

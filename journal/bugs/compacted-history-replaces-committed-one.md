@@ -1,0 +1,25 @@
+# One abandoned disk silently replaces the committed history of the others
+
+- State: fixed
+- Found by: an independent model tester
+- Test: `ConflictingHistoryTest.atMostOneHistoryServes`, the cases without retained entries
+
+## Symptom
+
+All three disks rolled back, and the group committed `c`. One node returned on its abandoned disk, whose history `b` was longer and
+compacted. It won the election, and the other two installed its snapshot. All three served `b`, confirmed, without an error.
+`export` of the three directories also chose `b` without an error.
+
+Of 96 scripted cases that varied restarts, snapshots and the longer history, the export chose the abandoned disk in 20, and the group served it in 3.
+
+## Cause
+
+A snapshot kept only its last term. Nothing could compare a committed entry with a history that had compacted its index.
+
+## Fix
+
+A snapshot records where each of its last 256 terms starts; its file has version 2. A follower compares its commit index with them
+before an install, and so does an export. Both counts are now 0.
+
+The bound keeps each chunk small. A conflict before those terms, or within a snapshot of an earlier release, is seen only if the terms descend.
+An entry that a node does not know is committed is still overwritten: the node cannot tell it from an uncommitted one.
