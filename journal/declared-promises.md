@@ -38,6 +38,11 @@ The withdrawn ones may be real defects; none was reproduced outside the simulato
 | Kafka | | `STOP_CLOSES_FILES`: in 8 of 8 runs a deleted snapshot stayed open, for the scheduler to close later |
 | jgroups-raft | | `STOP_ENDS_WORK`: scripts passed, but 2 of 56 generated runs wrote `metadata.raft` after `close` |
 
+A second reading of the sources found no documented promise among these. SOFAJRaft comes closest: `join` waits "until the node is
+successfully stopped". Its message was reproduced in 6 of 62 runs, with `NodeRequestProcessor.processRequest` as the first suspect. That method belongs to the RPC
+server, which outlives a node and answers "Peer id not found", so it is probably no defect. The cases of Ratis and jgroups-raft did not recur in
+12 and 24 runs, and remain unexplained.
+
 SOFAJRaft means to keep one snapshot, but does not document it. That limit found its known leak of each installed snapshot in 45 of 151 runs,
 with six steps and no cycle. It would also fail every script with an install, so it is not declared; a fault cycle still reports the leak.
 The snapshot rule found its known defect of a failed listing, in 3 of those runs.
