@@ -11,14 +11,17 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | open | `StoreCloneCheck.omitsEarlierLogFromCloneSize` |
 | [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
+| [`validate` calls a server's proven data loss inconclusive](trace-beside-storage-hides-violation.md) | open | `RestoreIT.lostEntriesNeverPassAndFailToBeViolationBecauseOfOpenBug`, whose last assertion is expected to fail |
 | [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | open | `StoreRewindCheck.rewindsOneOfTwoDivergedMembers`, an expected failure |
 | [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
 | [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
+| [Ratis and Kafka are not checked for refused large commands](accepted-size-undeclared-for-ratis-and-kafka.md) | fixed | `AcceptedCommandSizeIT`, `RuleCoverageIT.reachesEveryDeclaredCheck` |
 | [The loss of an entry that was acknowledged after a gap passed](acknowledgement-after-gap-is-not-owed.md) | fixed | `HiddenQuorumTest.passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap` |
 | [An unanswered request passed on Ratis, Kafka and jgroups-raft](adapters-ignore-unanswered-requests.md) | fixed | `UnansweredRequestIT.reportsRequestThatNeverCompletes` |
+| [A loop that advances is reported as endless](advancing-loop-reported-as-endless.md) | fixed | `LongLoopTest.loopWhoseStateChangesIsInconclusive` |
 | [One client makes every node run out of heap at each start](all-nodes-exhaust-heap-before-507.md) | fixed | `MemoryLimitIT.refusesPutsWithoutSnapshotAndAfterRestart` |
 | [A short busy wait that allocates did not end](allocating-busy-wait-does-not-end.md) | fixed | `SchedulingTest.busyWaitNeedsFewIterations` |
 | [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
@@ -65,6 +68,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The code source named a jar that did not exist](code-source-names-missing-jar.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Parallel runs in a cold JVM twice gave another trace](cold-jvm-gave-another-trace.md) | fixed | `ColdStartIT`, `ParallelRunIsolationTest`; both pass, and neither reproduces the case of SOFAJRaft |
 | [Without `step`, a commit after `stepped_down` needed no quorum](commit-after-step-down-passes-without-steps.md) | fixed | `LeadershipEndTest` |
+| [One abandoned disk silently replaces the committed history of the others](compacted-history-replaces-committed-one.md) | fixed | `ConflictingHistoryTest.atMostOneHistoryServes`, the cases without retained entries |
 | [A common comparator made all nodes share an unrelated field](comparator-links-field-with-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [A comparator over an enum's registry reads an empty copy](comparator-reads-empty-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `compareByRegistry` and `sortSetByRegistry` |
 | [Concatenating the files of a trace discarded its steps](concatenated-files-ignore-steps.md) | fixed | `TraceReadingTest.ordersConcatenatedFilesByStep` |
@@ -132,6 +136,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | fixed | `EnvironmentTest` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
+| [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
@@ -269,6 +274,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
 | [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
+| [The throttle of the load turns a stalled transfer into a pass](load-throttle-hides-stall.md) | fixed | `ThrottledLoadIT`, `LoadThrottleTest.onlyRepeatedTransfersAtALowerRateMayHideAStall` |
 | [A correct library with a quota on its log got `no-progress`](log-quota-refusal-is-no-progress.md) | fixed | `MissedBugsIT.acceptsLeaderThatRefusesLargeCommandsUntilASnapshot` |
 | [A log quota that one snapshot request did not free got `no-progress`](log-quota-still-gets-no-progress.md) | fixed | `MissedBugsIT.acceptsQuotaThatCountsEntriesRetainedBehindASnapshot` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
@@ -309,6 +315,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [With `on_apply`, one dropped event turned the quorum rules off](on-apply-gap-disables-quorum-rules.md) | fixed | `ConfigurationOnApplyTest.checksCommitsAfterAGap` |
 | [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
+| [A connection stalls for ever after a one-way partition](one-way-partition-hides-reset.md) | fixed | `TcpTransportTest.unacknowledgedWriteLearnsOfAPowerLossAfterAOneWayPartition`, `connectIsRefusedAfterAOneWayPartition` |
 | [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
 | [In a full restore, an only voter discarded the newer backup of its learner](only-voter-ignores-newest-backup-of-learner.md) | fixed | None; the code is [deleted](../restore.md) |
 | [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
@@ -319,6 +326,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A constant of another enum that an enum registers is lost](other-enums-constant-is-lost.md) | fixed | `RealJvmComparisonTest.reportsEscapeIfEnumRegistersConstantOfOtherEnum` |
 | [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [The harness repaired a durable state from the node's own snapshot](own-snapshot-repairs-durable-state.md) | fixed | `DurableWorkloadIT.reportsStoreThatIsNotFlushed` |
 | [`Package.getImplementationVersion` was null](package-version-is-null.md) | fixed | `HostIndependenceTest.packageHasVersionOfItsJar` |
 | [A long campaign left the list page when it stopped](page-omits-just-stopped-campaign.md) | fixed | `LedgerTest.listsCampaignThatStoppedLastFirst` |
 | [A page's reload interrupted the browser test](page-reload-interrupts-browser-test.md) | fixed | `report/src/test/browser/fleet.test.js` |
@@ -404,6 +412,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
 | [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
 | [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | `StoreRewindCheck` |
+| [A close of the emulated RocksDB completes a flush that nobody waited for](rocksdb-close-completes-flush.md) | fixed | `DatabaseFaultTest.aCloseWithoutFlushCancelsAFlushThatNobodyWaitsFor` |
+| [The emulated RocksDB opens damaged files that the real one refuses](rocksdb-damage-is-silent.md) | fixed | `DatabaseFaultTest.damageBeforeTheLastManifestRecordFailsTheOpen`, `aTableFileThatIsAheadOfADamagedWalFailsTheOpen` |
+| [The corrected RocksDB example lost its database in a power loss](rocksdb-example-loses-its-directory.md) | fixed | `RocksDbWorkloadIT.fixedWorkloadPasses` |
+| [A scan of a hashed memtable finds keys that RocksDB misses](rocksdb-hashed-memtable-is-ordered.md) | fixed | `RefusalTest.namesTheUnsupportedFeature`, `scansAHashedMemtableIfTheOrderIsDefined` |
 | [A trace that began inside an incarnation was checked against no voters](rotated-trace-skips-quorum-rules.md) | fixed | `TraceStartTest.checksQuorumsByTheVotersOfASavedSnapshot` |
 | [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
 | [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`, the case `term-behind-log` of `RuleTest` |
@@ -436,6 +448,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`repeat_cycle` with one repetition checked nothing](single-repetition-skips-leak-check.md) | fixed | `ClusterRunTest.singleRepetitionOfACycleFindsALeak` |
 | [An `acknowledged-index` with one slot stopped the node](single-slot-index-is-refused.md) | fixed | `LastBatchRecoveryTest.enforcesAndConvertsIndexOfVersion1` |
 | [A repetition that skipped a run dropped the later runs of a lost worker](skipped-run-drops-finished-runs.md) | fixed | `WorkerFailureTest.repeatsRunsOfLostWorkerAfterSkippedStep`, `WorkerFailureTest.repeatsRunsOfAttemptThatFailedAfterSkippedStep` |
+| [A run passes although its salted recovery did not run](skipped-salted-recovery-passes.md) | fixed | `SaltedRecoveryIT.recoveryThatCannotBeCheckedIsNoPass` |
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | fixed | `BacklogTest.followerThatIsSlowerThanTheWritesStopsNone` |
@@ -449,7 +462,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
-| [A slow leak passes](small-leaks-pass.md) | fixed | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant` |
 | [Below claim level `log`, a bootstrap from a snapshot was a violation](snapshot-bootstrap-false-alarm-below-log.md) | fixed | `TraceStartTest.checksABootstrapFromASnapshotWithoutALog` |
 | [`--snapshot-bytes` changed the number of chunks in silence](snapshot-bytes-changes-chunk-count.md) | fixed | `ReplayIT.findingWithAnotherNumberOfChunksIsNoPass` |
 | [Pending snapshot requests had no limit](snapshot-requests-are-unbounded.md) | fixed | `BacklogTest.nodeLimitsPendingSnapshotRequests` |
@@ -457,6 +469,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A scripted crash could precede the save of a snapshot](snapshot-step-ends-before-save.md) | fixed | `ClusterRunTest.scriptedCrashWaitsForASnapshotWhoseSaveIsNotReported` |
 | [A saved snapshot was not checked if its node had no capture](snapshot-without-capture.md) | fixed | `SnapshotContentTest.requiresACaptureUnlessTheStateWasInstalled` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
+| [A target with sockets may claim messages that nobody decodes](sockets-target-claims-messages.md) | fixed | `SocketInterceptionTest.claimOfMessagesIsRefused` |
+| [With simulated sockets, closing a stream over a file's channel can block the run](sockets-unguard-file-stream.md) | fixed | `SocketInterceptionTest.streamOfFileChannelAwaitsConcurrentClose` |
 | [A correct spin lock was reported as a hang](spin-lock-reported-as-hang.md) | fixed | `ExecutorTasksTest.spinningTaskLetsPreemptedOwnerResume` |
 | [A cut emoji in a log line removed a finding](split-surrogate-in-log-drops-finding.md) | fixed | `FleetTaskRunnerIT.anOutputWithAnUnpairedSurrogateIsEncoded` |
 | [One failed statement stopped a SQLite ledger for good](sqlite-failure-skips-rollback.md) | fixed | `LedgerFileTest.rollsBackAfterFailedQuery` |
@@ -478,9 +492,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node could not see an MBean of the workload's static initializer](static-mbean-is-invisible.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
 | [`check_steady_state` exhausted the heap at a low bandwidth](steady-state-at-low-bandwidth-exhausts-heap.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
 | [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
+| [`check --upgrade-from` blames a library whose upgrade stops all nodes](stop-all-upgrade-blames-library.md) | fixed | `.ci/previous-release`, `BuildCompatibilityTest` |
 | [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
 | [A large store was killed before it had saved its checksum](stop-timeout-skips-checksum.md) | fixed | `ProcessSupervisorTest.waitsForChildWithLongerStopTimeout` |
 | [`--restored` is forgotten after a storage error](storage-error-forgets-restored-mode.md) | fixed | `CopyDetectorTest.keepsEvidenceAfterWriteError` |
+| [A correct state with two stores was reported as diverged](store-ahead-is-divergence.md) | fixed | `DurableWorkloadIT.passesStoresAtDifferentIndexes` |
 | [`check-store-ready` succeeded with an etcd member down](store-ready-ignores-etcd.md) | fixed | `StoreFailoverCheck.isNotReadyWithoutOneEtcdMember` |
 | [A test of the store times out on a busy machine](store-test-waits-for-huge-snapshot.md) | fixed | `StoreRestoreCheck.failsCampaignWhoseLedgerIsRestoredUnderCoordinator` |
 | [Closing a file and an input stream of its channel blocked the run](stream-close-blocks-channel-input.md) | fixed | `RealJvmComparisonTest.closesChannelInputDuringCloseOfFile` |
@@ -556,6 +572,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |
 | [A workload whose replicas diverge by hash order passes](workload-hash-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnHashOrder` |
 | [A workload's state was reported as a leak](workload-state-reported-as-leak.md) | fixed | `ClusterRunTest.growthOfAWorkloadIsNoLeak` |
+| [A workload's own write is blamed on the stopped library](workload-write-blamed-after-stop.md) | fixed | `CompletedStopTest.acceptsAChangeOfTheWorkloadsFiles` |
 | [A wrapped `OutOfMemoryError` passes in one process](wrapped-out-of-memory-passes.md) | fixed | `SimulationTest.caughtWrapperOfOutOfMemoryErrorEndsRun` |
 | [`FileWriter` and `Files.copy` made other writes on JDK 25](write-calls-differ-between-jdks.md) | fixed | `WriteCallsTest.makesExpectedWrites`, on both JDKs |
 | [The simulated `OutputStreamWriter` repeated a failed write](writer-repeats-failed-write.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `WriteCallsTest.makesExpectedWrites` |
@@ -568,6 +585,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | limit | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | limit | `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader`, for the pair |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | limit | None; the case is outside the guarantee |
+| [A slow leak passes](small-leaks-pass.md) | limit | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly` |
 | [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
