@@ -102,3 +102,10 @@ with that of its replay JVMs, exceeds a limit. The library never sees a failed a
 I had expected the collections to be enough. The remaining 1.2 GB was in glibc's arenas: 190 threads spread their buffers over them, and each
 keeps its peak. An executor now gets one arena for each of its threads. A local `check` gets only the collections.
 The runs had different shares of a core, so they say nothing about speed. A worker of 0.4.0 reached only 2,667 MiB in seven minutes of that campaign.
+
+## An independent test
+
+A model that had not written this code read it, and then recorded the exchanges of three workers on SQLite under 13 faults: kills, pauses, lost responses,
+frozen executors and truncated jars. No result was lost or stored twice, and 1,000 runs had the digest of one process. A coordinator whose cycle a debugger
+held inside its transaction exited with status 3 after 61 s. The faults found nothing; reading found six bugs. Four of them came from one new state, a task with
+two live attempts, or from a response that reaches its worker by a longer path.

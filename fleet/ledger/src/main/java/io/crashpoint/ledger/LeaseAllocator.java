@@ -162,6 +162,7 @@ final class LeaseAllocator {
       RunningCampaign campaign, OpenTask task, List<WorkerSession> suitableSessions) {
     return suitableSessions.stream()
         .filter(session -> !session.getWorkerId().equals(task.workerId))
+        .filter(session -> !session.holdsTask(task.key))
         .filter(
             session ->
                 countHealthyWorkers(campaign) <= 1

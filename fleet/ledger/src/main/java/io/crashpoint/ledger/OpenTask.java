@@ -142,8 +142,8 @@ final class OpenTask {
 
   /** Starts an attempt that must repeat the runs of all earlier ones. */
   void startAttempt(String newWorkerId, long clockMillis) {
+    releaseLease();
     workerId = newWorkerId;
-    straggling = false;
     startedAt = attemptCount == 0 ? clockMillis : startedAt;
     attemptCount++;
     lostRunCount = Math.max(lostRunCount, maxRunCount);

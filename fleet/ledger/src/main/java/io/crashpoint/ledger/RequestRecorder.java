@@ -264,8 +264,9 @@ final class RequestRecorder {
       } else if (held.lease().isPreemptible()) {
         session.preemptibleTasks.add(task);
       }
-    } else if (task.minRunCount != Exchange.HeldTask.ALL_RUNS) {
-      // The later attempt might not repeat any further run of this one.
+    } else if (task.minRunCount != Exchange.HeldTask.ALL_RUNS
+        || StalledTasks.isOverdue(getCampaign(task), task, held.stepMillis())) {
+      // The later attempt might not repeat any further run of this one, or may need its worker.
       session.cancelledTasks.add(task.key);
     }
   }

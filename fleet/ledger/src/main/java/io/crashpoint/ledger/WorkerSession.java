@@ -22,12 +22,20 @@ final class WorkerSession {
   final List<TaskKey> overdueTasks = new ArrayList<>();
   final List<OpenTask> preemptibleTasks = new ArrayList<>();
 
+  /** See {@link Exchange.Response#ignored}. */
+  boolean ignored;
+
   WorkerSession(Exchange.Request request) {
     this.request = request;
   }
 
   String getWorkerId() {
     return request.workerId();
+  }
+
+  /** Returns whether the worker has an attempt at {@code key}, and so would start no other. */
+  boolean holdsTask(TaskKey key) {
+    return request.heldTasks().stream().anyMatch(held -> held.lease().getKey().equals(key));
   }
 
   boolean hasOpened(String campaignId) {
@@ -62,6 +70,13 @@ final class WorkerSession {
         .filter(Objects::nonNull)
         .forEach(campaign -> revisions.put(campaign.id, campaign.schedule.getRevision()));
     return new Exchange.Response(
-        outcomes, leases, stoppedTasks, cancelledTasks, overdueTasks, revisions, heartbeatMillis);
+        outcomes,
+        leases,
+        stoppedTasks,
+        cancelledTasks,
+        overdueTasks,
+        revisions,
+        heartbeatMillis,
+        ignored);
   }
 }

@@ -53,6 +53,8 @@ final class WorkerTable {
     for (int index = 0; index < changedCounts.length; index++) {
       if (changedCounts[index] == 1) {
         newest.put(sessions.get(index).getWorkerId(), sessions.get(index));
+      } else {
+        sessions.get(index).ignored = true;
       }
     }
     return List.copyOf(newest.values());

@@ -1,12 +1,16 @@
 package io.crashpoint.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.CompletionOutcome;
+import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.TaskOutcome;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -119,5 +123,104 @@ final class StalledTasksTest extends LedgerFixture {
     assertThat(healthy.exchangeTasks(1).leases()).isEmpty();
     reportStall(frozen, 41_000);
     assertThat(healthy.leaseTask().getKey()).isEqualTo(first.getKey());
+  }
+
+  @Test
+  void leasesNoTaskToWorkerThatHoldsItsEarlierAttempt() {
+    submitCampaign(listTasks(1));
+    Lease first = frozen.leaseTask();
+    reportStall(frozen, 21_000);
+    TestWorker killed = new TestWorker();
+    killed.leaseTask();
+    advanceTime(18, frozen, healthy);
+
+    assertThat(frozen.exchangeTasks(1).leases()).isEmpty();
+    assertThat(healthy.leaseTask().getKey()).isEqualTo(first.getKey());
+  }
+
+  @Test
+  void cancelsOverdueAttemptWhoseWorkerMustRetryTask() {
+    submitCampaign("key", 0, Duration.ofSeconds(20), listTasks(1));
+    Lease first = frozen.leaseTask();
+    reportStall(frozen, 21_000);
+    Lease repetition = healthy.leaseTask();
+    assertThat(repetition.minRunCount()).isEqualTo(Exchange.HeldTask.ALL_RUNS);
+    assertThat(frozen.exchangeTasks(0).cancelledTasks()).isEmpty();
+    advanceTime(22, frozen, healthy);
+    healthy.completeTasks(Completion.createFailure(repetition, "overdue", "run 5"));
+
+    frozen.stepMillis = 76_000;
+    assertThat(frozen.exchangeTasks(0).cancelledTasks()).containsExactly(first.getKey());
+  }
+
+  @Test
+  void doesNotStopRepetitionOfPreemptedStraggler() {
+    submitCampaign("key", 0, Duration.ofSeconds(1), startSeries());
+    Lease first = frozen.leaseTask();
+    String urgent = submitCampaign("urgent", 1, null, listTasks(4));
+    frozen.executing = false;
+    assertThat(frozen.exchangeTasks(0).stoppedTasks()).containsExactly(first.getKey());
+    ledger.campaigns().cancelCampaign(urgent);
+    frozen.executing = true;
+    advanceTime(2, frozen);
+    healthy.runMerge(startSeries());
+    reportStall(frozen, 41_000);
+
+    assertThat(healthy.leaseTask().getKey()).isEqualTo(first.getKey());
+    assertThat(healthy.exchangeTasks(0).stoppedTasks()).isEmpty();
+  }
+
+  @Test
+  void reportsConflictIfStragglerAndRepetitionDiffer() {
+    submitCampaign(listTasks(1));
+    Lease first = frozen.leaseTask();
+    reportStall(frozen, 21_000);
+    healthy.completeTasks(createResult(healthy.leaseTask(), 1));
+    Lease merge = healthy.leaseTask();
+
+    assertThat(frozen.completeTasks(createResult(first, 2)))
+        .containsExactly(CompletionOutcome.CONFLICT);
+    healthy.completeTasks(new Completion(merge, null, endCampaign(), null));
+    assertThat(healthy.runMerge(endCampaign()).outcomes())
+        .hasExactlyElementsOfTypes(TaskOutcome.Completed.class, TaskOutcome.Conflict.class);
+  }
+
+  @Test
+  void keepsSummaryUntilItsMergeCommits() {
+    submitCampaign(listTasks(1));
+    healthy.completeTasks(createResult(healthy.leaseTask(), 7));
+    Lease merge = frozen.leaseTask();
+    Database crashing =
+        new Database() {
+          @Override
+          public String getLockQuery() {
+            return ledger.database().getLockQuery();
+          }
+
+          @Override
+          public <T> T runTransaction(Work<T> work) {
+            return ledger
+                .database()
+                .runTransaction(
+                    transaction -> {
+                      work.runStatements(transaction);
+                      throw new IllegalStateException("crash before the commit");
+                    });
+          }
+
+          @Override
+          public void close() {}
+        };
+    Exchange.Request request =
+        frozen.createRequest(0, false, new Completion(merge, null, endCampaign(), null));
+    assertThatThrownBy(
+            () -> new Scheduler(crashing, checkerId).runCycle(List.of(request), List.of()))
+        .hasMessage("crash before the commit");
+
+    advanceTime(18, healthy);
+    assertThat(healthy.runMerge(endCampaign()).outcomes())
+        .singleElement()
+        .extracting("summary")
+        .isEqualTo(new byte[] {7});
   }
 }

@@ -96,16 +96,27 @@ public final class FleetTaskRunner implements TaskRunner {
       context.checkMachine();
     }
     byte[] output = codec.encodeValue(execution.output());
+    long digest = computeDigest(execution.output());
     if (!(execution.output() instanceof TaskOutput.Searched searched)) {
-      return new TaskResult(output, new byte[0], 0, false);
+      return new TaskResult(output, new byte[0], digest, false);
     }
     return new TaskResult(
         output,
         compressLines(execution.runLines()),
-        searched.summary().totals().getCampaignDigest(),
+        digest,
         searched.summary().end() == SearchSummary.End.STOPPED,
         searched.summary().totals().getCompletedCount(),
         searched.summary().totals().getRunCount(Verdict.ERROR));
+  }
+
+  /** Covers each output that can be a pass, so that the ledger notices an attempt that differs. */
+  static long computeDigest(TaskOutput output) {
+    if (output instanceof TaskOutput.Searched searched) {
+      return searched.summary().totals().getCampaignDigest();
+    } else if (output instanceof TaskOutput.Reran reran) {
+      return reran.result().earlier().status().name().hashCode();
+    }
+    return output instanceof TaskOutput.Repeated repeated ? repeated.differences().size() : 0;
   }
 
   private static boolean hasErrors(TaskOutput output) {

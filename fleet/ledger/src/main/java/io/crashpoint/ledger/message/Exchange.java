@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,8 @@ public final class Exchange {
    * @param overdueTasks those whose current step must fail, since it outlasts the end of the search
    * @param revisions of the running campaigns that the request or {@code leases} name
    * @param heartbeatMillis the time after which a busy worker sends its next request
+   * @param ignored whether the ledger already had this request or a later one of the worker. The
+   *     response then lacks what the ledger decided, so the worker must not act on it.
    */
   public record Response(
       List<CompletionOutcome> outcomes,
@@ -118,5 +121,13 @@ public final class Exchange {
       List<TaskKey> cancelledTasks,
       List<TaskKey> overdueTasks,
       Map<String, Revision> revisions,
-      long heartbeatMillis) {}
+      long heartbeatMillis,
+      boolean ignored) {
+    /** Returns whether the response of a later cycle to the same request can replace this one. */
+    public boolean isReplaceable() {
+      return !ignored
+          && Stream.of(outcomes, leases, stoppedTasks, cancelledTasks, overdueTasks)
+              .allMatch(List::isEmpty);
+    }
+  }
 }

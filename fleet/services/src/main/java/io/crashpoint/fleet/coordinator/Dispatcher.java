@@ -179,10 +179,7 @@ final class Dispatcher implements AutoCloseable {
     for (int index = 0; index < served.size(); index++) {
       Pending pending = served.get(index);
       Exchange.Response response = cycle.responses().get(index);
-      if (response.leases().isEmpty()
-          && response.stoppedTasks().isEmpty()
-          && response.cancelledTasks().isEmpty()
-          && System.nanoTime() - pending.deadlineNanos() < 0) {
+      if (response.isReplaceable() && System.nanoTime() - pending.deadlineNanos() < 0) {
         waiting.add(pending);
       } else {
         pending.response().complete(response);

@@ -148,9 +148,19 @@ public final class CoordinatorClient {
   public Exchange.Response exchangeTasks(Exchange.Request request)
       throws IOException, InterruptedException {
     byte[] body = Codec.encodeValue(request);
-    return Codec.decodeValue(
-        sendRequest("POST", EXCHANGE_PATH, body, EXCHANGE_TIMEOUT.plusSeconds(body.length >> 20)),
-        Exchange.Response.class);
+    Exchange.Response response =
+        Codec.decodeValue(
+            sendRequest(
+                "POST", EXCHANGE_PATH, body, EXCHANGE_TIMEOUT.plusSeconds(body.length >> 20)),
+            Exchange.Response.class);
+    if (response.ignored()) {
+      // A load balancer may send the repetition after PENDING_STATUS to another coordinator.
+      throw new IOException(
+          "the ledger ignored the request with sequence "
+              + request.sequence()
+              + ", since it had recorded that request or a later one; its response is lost");
+    }
+    return response;
   }
 
   public byte[] fetchSpecification(String campaignId) throws IOException, InterruptedException {

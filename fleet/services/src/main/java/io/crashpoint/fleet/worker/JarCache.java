@@ -54,8 +54,12 @@ final class JarCache {
     filesByCampaign.computeIfAbsent(campaignId, id -> new HashSet<>()).add(file);
   }
 
-  private static boolean hasContent(Path file, String hash) throws IOException {
-    return Files.exists(file) && ArtifactTable.computeHash(Files.readAllBytes(file)).equals(hash);
+  private static boolean hasContent(Path file, String hash) {
+    try {
+      return ArtifactTable.computeHash(Files.readAllBytes(file)).equals(hash);
+    } catch (IOException missingOrUnreadable) {
+      return false;
+    }
   }
 
   private void writeFile(Path file, String hash, byte[] content) throws IOException {
@@ -63,6 +67,7 @@ final class JarCache {
     synchronized (writeLock) {
       // Another campaign may have written the file meanwhile, and be reading it.
       if (!hasContent(file, hash)) {
+        Files.deleteIfExists(file);
         deleteUnusedFiles();
         try {
           Files.write(file, content);

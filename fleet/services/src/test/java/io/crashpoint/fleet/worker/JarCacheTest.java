@@ -37,6 +37,16 @@ final class JarCacheTest {
   }
 
   @Test
+  void replacesJarThatCannotBeRead() throws Exception {
+    Path file = locateJar(new JarCache(directory, 10), "first", 1);
+    Files.delete(file);
+    // Unlike a permission, a directory also fails the reads of root.
+    Files.createDirectory(file);
+    assertThat(locateJar(new JarCache(directory, 10), "second", 1))
+        .hasBinaryContent(new byte[] {1});
+  }
+
+  @Test
   void deletesLeastRecentlyUsedJarsOfClosedCampaigns() throws Exception {
     JarCache cache = new JarCache(directory, 1);
     Path open = Files.setLastModifiedTime(locateJar(cache, "open", 1), FileTime.fromMillis(1_000));
