@@ -114,6 +114,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A pause of the only voter discards its learner's newer backup](deposed-learner-of-only-voter-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
+| [Two different outcomes of a rerun counted as duplicates](differing-rerun-counts-as-duplicate.md) | fixed | `TaskDigestTest` |
 | [Full-size Ratis exceeded a worker's memory](direct-buffers-exceed-worker-memory.md) | fixed | `FleetTest.failsOnlyTaskWhoseMemoryOutsideHeapExceedsLimit`, `DirectMemoryCollectorTest` |
 | [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |
 | [A disk stall in a fault cycle was reported as a leak](disk-stall-in-cycle-reported-as-leak.md) | fixed | `LivenessCheckIT.diskStallInACycleIsNoLeak` |
@@ -211,6 +212,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The stub management beans failed a correct library](idle-management-beans-fail-correct-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [The idle timeout closes a connection during an upload](idle-timeout-closes-active-upload.md) | fixed | `HttpConnectionTest.restartsTimeoutWhenUploadBegins` |
 | [The check of a voter change in an idle cluster cannot fire](idle-voter-change-check-cannot-fire.md) | fixed | `IdleVoterChangeCheckTest.ignoredChangeIsAViolationWhateverAnIdleNodeSends` |
+| [A worker took an ignored request for a recorded one](ignored-request-raises-run-bound.md) | fixed | `ExchangeDeliveryTest.failsRepeatedRequestThatAnotherCoordinatorRecorded` |
 | [`validate` took quadratic time in ignored vote requests](ignored-vote-requests-quadratic.md) | fixed | `ValidationWorkTest.allocatesLinearlyInIgnoredVoteRequests` |
 | [A violation at a recovery without `crashed` became a pass](implied-crash-discards-recovery-violation.md) | fixed | `IncarnationEndTest.passesNoViolationAtARecoveryWithoutACrashRecord` |
 | [A torn copy that was restored in place was started](in-place-restore-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
@@ -325,6 +327,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An orphaned `pg_rewind` overwrote the next clone](orphaned-rewind-writes-into-clone.md) | fixed | `StoreCloneCheck.setsParentDeathSignal` |
 | [A constant of another enum that an enum registers is lost](other-enums-constant-is-lost.md) | fixed | `RealJvmComparisonTest.reportsEscapeIfEnumRegistersConstantOfOtherEnum` |
 | [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
+| [A coordinator dropped the notice that a run is overdue](overdue-notice-dropped.md) | fixed | `ExchangeDeliveryTest.reportsOverdueRetryToWorkerThatWaitsForAnotherTask` |
 | [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The harness repaired a durable state from the node's own snapshot](own-snapshot-repairs-durable-state.md) | fixed | `DurableWorkloadIT.reportsStoreThatIsNotFlushed` |
 | [`Package.getImplementationVersion` was null](package-version-is-null.md) | fixed | `HostIndependenceTest.packageHasVersionOfItsJar` |
@@ -379,6 +382,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
+| [The repetition of a preempted straggler was stopped early](repetition-inherits-preemption.md) | fixed | `StalledTasksTest.doesNotStopRepetitionOfPreemptedStraggler` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
@@ -501,6 +505,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A test of the store times out on a busy machine](store-test-waits-for-huge-snapshot.md) | fixed | `StoreRestoreCheck.failsCampaignWhoseLedgerIsRestoredUnderCoordinator` |
 | [Closing a file and an input stream of its channel blocked the run](stream-close-blocks-channel-input.md) | fixed | `RealJvmComparisonTest.closesChannelInputDuringCloseOfFile` |
 | [A leader that wrongly refuses a size near an undeclared limit passes](successor-margin-hides-refused-size.md) | fixed | `MissedBugsIT.reportsRefusedSizeBelowAnotherLimit` |
+| [A straggler's worker blocked the retry of its task](superseded-attempt-blocks-retry.md) | fixed | `StalledTasksTest.leasesNoTaskToWorkerThatHoldsItsEarlierAttempt` and `cancelsOverdueAttemptWhoseWorkerMustRetryTask` |
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
 | [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | `StoreRestoreCheck.promotesNoSuspectDirectoryBesideTrustedMembers` |
@@ -543,6 +548,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`check /dev/stdin` failed on an unlinked file](unlinked-standard-input-fails-check.md) | fixed | `OutputReuseIT.readsAConfigurationFromAnUnlinkedStandardInput` |
 | [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |
 | [A client that does not read its 417 responses exhausts the heap](unread-expect-responses-exhaust-heap.md) | fixed | `HttpConnectionTest.ordersRefusalsAndNeverExecutesTheirBodies`, `checksTokenBeforeExpectationAndSize` |
+| [A cached jar that could not be read was never replaced](unreadable-cached-jar-disables-worker.md) | fixed | `JarCacheTest.replacesJarThatCannotBeRead` |
 | [Quorums went unchecked after an entry that no node recorded](unrecorded-entry-disables-quorums.md) | fixed | `HiddenEntryTest` |
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
