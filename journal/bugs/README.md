@@ -6,6 +6,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 |---|---|---|
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
 | [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | open | `StoreRewindCheck.rewindsOrFreesSpaceForClone`, an expected failure |
+| [The bundled library fails the idle voter-change check in one of a million runs](good-library-stalls-in-idle-voter-change.md) | open | none yet; `./crashpoint replay journal/bugs/good-library-stalls-in-idle-voter-change.yaml` shows it |
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
 | [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | `MergeTest` for the stalls; none for the lost write, whose seed and build are lost |
 | [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | open | `StoreCloneCheck.omitsEarlierLogFromCloneSize` |
