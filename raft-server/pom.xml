@@ -26,6 +26,10 @@
       <artifactId>crashpoint-launcher</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-model</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
       <version>${netty.version}</version>

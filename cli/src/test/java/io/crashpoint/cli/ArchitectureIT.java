@@ -53,7 +53,7 @@ class ArchitectureIT {
           Map.entry("targets.jgroups", List.of("target")),
           Map.entry("targets.sofajraft", List.of("target")),
           Map.entry("targets.microraft", List.of("target")),
-          Map.entry("server", List.of("targets.raft", "disk", "launcher")),
+          Map.entry("server", List.of("targets.raft", "disk", "model", "launcher")),
           Map.entry("campaign", List.of("report")),
           Map.entry("junit", List.of("campaign")),
           Map.entry("desugar", List.of("sandbox")),

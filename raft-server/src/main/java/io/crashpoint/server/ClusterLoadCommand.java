@@ -4,13 +4,14 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.linearizability.LinearizabilityChecker;
+import io.crashpoint.model.linearizability.Operation;
+import io.crashpoint.model.linearizability.SearchResult;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.NodeAddress;
-import io.crashpoint.server.load.LinearizabilityChecker;
-import io.crashpoint.server.load.LinearizabilityChecker.Verdict;
 import io.crashpoint.server.load.LoadGenerator;
 import io.crashpoint.server.load.LoadStatistics;
-import io.crashpoint.server.load.Operation;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -96,7 +97,7 @@ final class ClusterLoadCommand implements Callable<Integer> {
   }
 
   private int reportVerdict(LoadStatistics statistics, List<Operation> history, boolean complete) {
-    LinearizabilityChecker.Result result = LinearizabilityChecker.checkHistory(history);
+    SearchResult<Operation> result = LinearizabilityChecker.checkHistory(history);
     Verdict verdict =
         result.verdict() == Verdict.PASS && !complete ? Verdict.INCONCLUSIVE : result.verdict();
     ObjectNode json = MAPPER.valueToTree(statistics);
@@ -109,7 +110,7 @@ final class ClusterLoadCommand implements Callable<Integer> {
     return switch (verdict) {
       case PASS -> 0;
       case VIOLATION -> Main.VIOLATION_STATUS;
-      case INCONCLUSIVE -> Main.ERROR_STATUS;
+      default -> Main.ERROR_STATUS;
     };
   }
 

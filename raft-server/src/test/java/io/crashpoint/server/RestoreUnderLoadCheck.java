@@ -2,10 +2,12 @@ package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.linearizability.LinearizabilityChecker;
+import io.crashpoint.model.linearizability.Operation;
+import io.crashpoint.model.linearizability.SearchResult;
 import io.crashpoint.server.config.ServerSettings;
-import io.crashpoint.server.load.LinearizabilityChecker;
 import io.crashpoint.server.load.LoadGenerator;
-import io.crashpoint.server.load.Operation;
 import io.crashpoint.trace.codec.TraceEncoding;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -144,6 +146,6 @@ class RestoreUnderLoadCheck extends RollbackFixture {
     System.out.println("checking " + history.size() + " operations");
     assertThat(history).hasSizeGreaterThan(5 * TestCluster.PROGRESS_ENTRY_COUNT);
     assertThat(LinearizabilityChecker.checkHistory(history))
-        .isEqualTo(new LinearizabilityChecker.Result(LinearizabilityChecker.Verdict.PASS, null));
+        .isEqualTo(new SearchResult<Operation>(Verdict.PASS, null));
   }
 }

@@ -2,10 +2,11 @@ package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.linearizability.LinearizabilityChecker;
+import io.crashpoint.model.linearizability.Operation;
 import io.crashpoint.server.config.ServerSettings;
-import io.crashpoint.server.load.LinearizabilityChecker;
 import io.crashpoint.server.load.LoadGenerator;
-import io.crashpoint.server.load.Operation;
 import io.crashpoint.trace.codec.TraceEncoding;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,8 +60,7 @@ class UpgradeCheck {
       cluster.killNodes(0, 1, 2);
       cluster.assertTracePasses();
     }
-    assertThat(LinearizabilityChecker.checkHistory(history).verdict())
-        .isEqualTo(LinearizabilityChecker.Verdict.PASS);
+    assertThat(LinearizabilityChecker.checkHistory(history).verdict()).isEqualTo(Verdict.PASS);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.crashpoint.server.load;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.model.linearizability.Operation;
 import io.crashpoint.server.http.ApiClient;
 import java.time.Duration;
 import java.util.ArrayList;

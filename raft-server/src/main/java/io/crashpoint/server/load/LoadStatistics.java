@@ -1,5 +1,6 @@
 package io.crashpoint.server.load;
 
+import io.crashpoint.model.linearizability.Operation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,4 @@
-/**
- * A load client and a linearizability checker. They see only HTTP requests and responses, and share
- * no code with the protocol model.
- */
+/** A load client, which records a history from its HTTP requests and responses. */
 @NullMarked
 package io.crashpoint.server.load;
 

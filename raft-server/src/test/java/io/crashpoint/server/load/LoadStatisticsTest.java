@@ -2,6 +2,7 @@ package io.crashpoint.server.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.linearizability.Operation;
 import io.crashpoint.server.load.LoadStatistics.Outage;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
-package io.crashpoint.server.load;
+package io.crashpoint.model.linearizability;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.server.load.LinearizabilityChecker.Verdict;
-import io.crashpoint.server.load.Operation.Kind;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.linearizability.Operation.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

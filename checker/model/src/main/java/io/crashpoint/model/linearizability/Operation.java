@@ -1,4 +1,4 @@
-package io.crashpoint.server.load;
+package io.crashpoint.model.linearizability;
 
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +16,8 @@ public record Operation(
     @Nullable String expected,
     @Nullable String value,
     long startNanos,
-    long endNanos) {
-  public static final long NO_RESPONSE = Long.MAX_VALUE;
-
+    long endNanos)
+    implements TimedOperation {
   /** What the client asked for and was told. */
   public enum Kind {
     READ,
@@ -29,16 +28,12 @@ public record Operation(
     MISMATCH
   }
 
-  boolean isWrite() {
+  public boolean isWrite() {
     return kind == Kind.WRITE || kind == Kind.COMPARE_AND_SET;
   }
 
-  boolean hasResponse() {
-    return endNanos != NO_RESPONSE;
-  }
-
   /** Returns whether the operation takes effect only while the key holds {@link #getPriorValue}. */
-  boolean isConditional() {
+  public boolean isConditional() {
     return kind != Kind.WRITE;
   }
 
