@@ -37,6 +37,7 @@
     <module>checker/report</module>
     <module>checker/campaign</module>
     <module>fleet/launcher</module>
+    <module>raft-transport</module>
     <module>raft-server</module>
     <module>fleet/services</module>
     <module>checker/desugar</module>
@@ -54,6 +55,7 @@
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <!-- The runnable installation: lib/ and targets/NAME/{adapter,library,dependencies}/. -->
     <crashpoint.home>${maven.multiModuleProjectDirectory}/build</crashpoint.home>
+    <netty.version>4.2.21.Final</netty.version>
     <jte.version>3.2.5</jte.version>
   </properties>
 

@@ -11,10 +11,6 @@
   <artifactId>crashpoint-raft-server</artifactId>
   <description>A key-value service on the Raft library</description>
 
-  <properties>
-    <netty.version>4.2.21.Final</netty.version>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
@@ -23,7 +19,8 @@
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>
-      <artifactId>crashpoint-launcher</artifactId>
+      <artifactId>crashpoint-raft-transport</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.crashpoint</groupId>

@@ -8,19 +8,19 @@ import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.ClusterIdentity;
 import io.crashpoint.server.config.MemoryLimits;
-import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.NodeNames;
 import io.crashpoint.server.http.ClientLimits;
 import io.crashpoint.server.http.HttpApi;
 import io.crashpoint.server.http.HttpConnection;
 import io.crashpoint.server.http.RequestAuthenticator;
-import io.crashpoint.server.network.NodeListener;
-import io.crashpoint.server.network.PeerConnections;
-import io.crashpoint.server.network.PeerReceiver;
 import io.crashpoint.server.node.CopyDetector;
 import io.crashpoint.server.node.KeyValueNode;
 import io.crashpoint.server.node.LearnerRemover;
 import io.crashpoint.server.node.TraceRecorder;
+import io.crashpoint.transport.NodeAddress;
+import io.crashpoint.transport.NodeListener;
+import io.crashpoint.transport.PeerConnections;
+import io.crashpoint.transport.PeerReceiver;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -122,7 +122,13 @@ final class ServerCommand implements Callable<Integer> {
     AddressResolver addresses = new AddressResolver(directory, config);
     MemoryLimits limits = new MemoryLimits(Runtime.getRuntime().maxMemory());
     PeerConnections peers =
-        new PeerConnections(nodeId, peerKey, addresses, eventLoops, limits.getMessageQueueBytes());
+        new PeerConnections(
+            nodeId,
+            peerKey,
+            addresses::getAddresses,
+            null,
+            eventLoops,
+            limits.getMessageQueueBytes());
     KeyValueNode node =
         new KeyValueNode(
             clusterId, nodeId, nodeDirectory, config.settings(), limits, recorder, peers);
@@ -133,6 +139,7 @@ final class ServerCommand implements Callable<Integer> {
         new InetSocketAddress(
             Objects.requireNonNullElse(listenHost, address.host()), address.port()),
         eventLoops,
+        null,
         (pipeline, onAdmitted) ->
             PeerReceiver.addHandlers(
                 pipeline,

@@ -2,9 +2,9 @@ package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.server.http.ApiClient;
+import io.crashpoint.transport.NodeAddress;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;

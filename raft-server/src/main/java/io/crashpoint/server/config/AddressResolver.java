@@ -1,7 +1,7 @@
 package io.crashpoint.server.config;
 
+import io.crashpoint.transport.NodeAddress;
 import java.io.IOException;
-import java.util.Set;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,8 +24,8 @@ public final class AddressResolver {
     return addresses.get(nodeId);
   }
 
-  public Set<Integer> getNodeIds() {
-    return addresses.keySet();
+  public SortedMap<Integer, NodeAddress> getAddresses() {
+    return addresses;
   }
 
   /** Reads the file again; keeps the previous addresses if it is invalid. */

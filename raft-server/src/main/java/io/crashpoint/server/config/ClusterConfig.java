@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.transport.NodeAddress;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

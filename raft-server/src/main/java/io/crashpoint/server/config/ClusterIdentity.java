@@ -3,6 +3,7 @@ package io.crashpoint.server.config;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.admin.NodeDirectories;
+import io.crashpoint.transport.Hmac;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;

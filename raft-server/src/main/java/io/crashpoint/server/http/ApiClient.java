@@ -3,7 +3,7 @@ package io.crashpoint.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.transport.NodeAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -1,7 +1,7 @@
 package io.crashpoint.server.http;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.transport.NodeAddress;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

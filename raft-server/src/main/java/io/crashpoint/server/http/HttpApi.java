@@ -3,6 +3,7 @@ package io.crashpoint.server.http;
 import io.crashpoint.raft.RaftException;
 import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.node.KeyValueNode;
+import io.crashpoint.transport.ForwardingProofs;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.ConnectException;

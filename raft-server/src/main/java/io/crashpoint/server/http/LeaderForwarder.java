@@ -2,7 +2,8 @@ package io.crashpoint.server.http;
 
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.server.config.AddressResolver;
-import io.crashpoint.server.config.NodeAddress;
+import io.crashpoint.transport.ForwardingProofs;
+import io.crashpoint.transport.NodeAddress;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
@@ -58,7 +59,7 @@ final class LeaderForwarder {
     this.proofsOfPeer = proofsOfPeer;
     connectionPermits =
         new AsyncSemaphore(
-            () -> MAX_TOTAL_CONNECTIONS / Math.max(1, addresses.getNodeIds().size() - 1));
+            () -> MAX_TOTAL_CONNECTIONS / Math.max(1, addresses.getAddresses().size() - 1));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Every outcome completes the answer.

@@ -1,6 +1,7 @@
 package io.crashpoint.server.http;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.transport.ForwardingProofs;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;

@@ -2,9 +2,9 @@ package io.crashpoint.server.load;
 
 import io.crashpoint.model.linearizability.Operation;
 import io.crashpoint.model.linearizability.Operation.Kind;
-import io.crashpoint.server.config.NodeAddress;
 import io.crashpoint.server.http.ApiClient;
 import io.crashpoint.server.http.HttpConnection;
+import io.crashpoint.transport.NodeAddress;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;

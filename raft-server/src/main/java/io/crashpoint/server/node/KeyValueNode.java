@@ -11,6 +11,8 @@ import io.crashpoint.targets.raft.TraceConversions;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
+import io.crashpoint.transport.PeerSender;
+import io.crashpoint.transport.SerialExecutor;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;

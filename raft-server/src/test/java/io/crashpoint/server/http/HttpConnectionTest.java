@@ -3,6 +3,7 @@ package io.crashpoint.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.transport.ForwardingProofs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;

@@ -8,6 +8,7 @@ import io.crashpoint.server.config.AddressResolver;
 import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.ServerSettings;
+import io.crashpoint.transport.ForwardingProofs;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.lang.reflect.Proxy;

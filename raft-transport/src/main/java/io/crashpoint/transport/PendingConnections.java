@@ -1,4 +1,4 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import io.netty.channel.Channel;
 import java.util.LinkedHashSet;

@@ -1,4 +1,4 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,7 +29,7 @@ class NodeListenerTest {
     List<Socket> sockets = new ArrayList<>();
     try {
       NodeListener.bindPort(
-          new InetSocketAddress("127.0.0.1", port), eventLoops, protocol, protocol);
+          new InetSocketAddress("127.0.0.1", port), eventLoops, null, protocol, protocol);
       sockets.add(new Socket("127.0.0.1", port));
       sockets.get(0).getOutputStream().write('G');
       Channel admittedChannel = admitted.get(60, TimeUnit.SECONDS);

@@ -1,12 +1,8 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.Message;
 import io.crashpoint.raft.MessageCodec;
-import io.crashpoint.server.config.AddressResolver;
-import io.crashpoint.server.config.NodeAddress;
-import io.crashpoint.server.http.ForwardingProofs;
-import io.crashpoint.server.node.PeerSender;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a connection open to each other node, and drops messages that none can take. */
@@ -37,20 +35,29 @@ public final class PeerConnections implements PeerSender {
 
   private final int nodeId;
   private final AccessToken peerKey;
-  private final AddressResolver addresses;
+  private final Supplier<Map<Integer, NodeAddress>> addresses;
+  private final @Nullable SSLContext tls;
   private final Bootstrap bootstrap;
   private final Map<Integer, Channel> openChannels = new ConcurrentHashMap<>();
   private final Map<Integer, Channel> authenticatedChannels = new ConcurrentHashMap<>();
 
+  /**
+   * Creates no connection yet.
+   *
+   * @param addresses returns the current address of each node by id
+   * @param tls null for plain TCP
+   */
   public PeerConnections(
       int nodeId,
       AccessToken peerKey,
-      AddressResolver addresses,
+      Supplier<Map<Integer, NodeAddress>> addresses,
+      @Nullable SSLContext tls,
       EventLoopGroup eventLoops,
       int maxQueuedBytes) {
     this.nodeId = nodeId;
     this.peerKey = peerKey;
     this.addresses = addresses;
+    this.tls = tls;
     bootstrap =
         new Bootstrap()
             .group(eventLoops)
@@ -66,9 +73,9 @@ public final class PeerConnections implements PeerSender {
 
   /** Connects to each peer that has no connection. It resolves names, so it may block. */
   public void connectToPeers() {
-    for (int peerId : addresses.getNodeIds()) {
+    for (int peerId : addresses.get().keySet()) {
       Channel channel = openChannels.get(peerId);
-      NodeAddress address = addresses.findAddress(peerId);
+      NodeAddress address = addresses.get().get(peerId);
       if (peerId != nodeId && address != null && (channel == null || !isCurrent(channel, peerId))) {
         if (channel != null && channel.isOpen()) {
           channel.close();
@@ -96,7 +103,7 @@ public final class PeerConnections implements PeerSender {
 
   private boolean isCurrent(Channel channel, int peerId) {
     return channel.isOpen()
-        && Objects.equals(channel.attr(ADDRESS).get(), addresses.findAddress(peerId));
+        && Objects.equals(channel.attr(ADDRESS).get(), addresses.get().get(peerId));
   }
 
   @Override
@@ -131,6 +138,7 @@ public final class PeerConnections implements PeerSender {
               new FlushConsolidationHandler(MAX_WRITES_PER_FLUSH, true),
               PeerProtocol.createFrameDecoder(PeerProtocol.MAX_HANDSHAKE_FRAME_BYTES),
               PeerProtocol.createFrameEncoder());
+      PeerProtocol.addTlsHandler(context.pipeline(), tls, true);
       handshakeTimer = PeerProtocol.scheduleClose(context.channel());
       context.writeAndFlush(Unpooled.copyInt(PeerProtocol.VERSION, nodeId).writeBytes(challenge));
     }

@@ -1,4 +1,4 @@
-package io.crashpoint.server.config;
+package io.crashpoint.transport;
 
 import java.net.URI;
 

@@ -1,12 +1,8 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.launcher.AccessToken;
-import io.crashpoint.server.config.AddressResolver;
-import io.crashpoint.server.config.ClusterConfig;
-import io.crashpoint.server.config.ClusterDirectory;
-import io.crashpoint.server.config.ServerSettings;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -17,9 +13,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,15 +46,8 @@ class PeerConnectionsTest {
     AccessToken peerKey = AccessToken.readOrCreateFile(path.resolve("peer-key"));
     AccessToken listenerKey = AccessToken.readOrCreateFile(path.resolve(keyName));
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
-      var config =
-          new ClusterConfig(
-              1,
-              null,
-              List.of("B"),
-              new TreeMap<>(Map.of("B", "127.0.0.1:" + listener.getLocalPort())),
-              ServerSettings.DEFAULTS);
-      var addresses = new AddressResolver(new ClusterDirectory(path), config);
-      var peers = new PeerConnections(0, peerKey, addresses, eventLoops, 1 << 20);
+      var addresses = Map.of(1, new NodeAddress("127.0.0.1", listener.getLocalPort()));
+      var peers = new PeerConnections(0, peerKey, () -> addresses, null, eventLoops, 1 << 20);
       peers.connectToPeers();
       try (Socket socket = listener.accept()) {
         var input = new DataInputStream(socket.getInputStream());

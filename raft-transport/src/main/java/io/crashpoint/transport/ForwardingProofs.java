@@ -1,4 +1,4 @@
-package io.crashpoint.server.http;
+package io.crashpoint.transport;
 
 /**
  * The secrets of the HTTP exchanges that a node forwards to one peer. Both derive from its peer

@@ -1,4 +1,4 @@
-package io.crashpoint.server.config;
+package io.crashpoint.transport;
 
 import io.crashpoint.launcher.AccessToken;
 import java.nio.charset.StandardCharsets;

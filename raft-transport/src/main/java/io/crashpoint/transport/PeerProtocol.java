@@ -1,17 +1,17 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.MessageCodec;
-import io.crashpoint.server.config.Hmac;
-import io.crashpoint.server.http.ForwardingProofs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -21,6 +21,9 @@ import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one-way connection from a node to a peer. Each frame has a 4-byte length, so the first byte
@@ -100,6 +103,16 @@ final class PeerProtocol {
 
   static byte[] readChallenge(ByteBuf frame) {
     return ByteBufUtil.getBytes(frame.readSlice(CHALLENGE_BYTES));
+  }
+
+  /** Both ends present a certificate. Does nothing if {@code tls} is null. */
+  static void addTlsHandler(ChannelPipeline pipeline, @Nullable SSLContext tls, boolean client) {
+    if (tls != null) {
+      SSLEngine engine = tls.createSSLEngine();
+      engine.setUseClientMode(client);
+      engine.setNeedClientAuth(!client);
+      pipeline.addFirst(new SslHandler(engine));
+    }
   }
 
   static ChannelHandler createFrameDecoder(int maxFrameBytes) {

@@ -1,7 +1,5 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
-import io.crashpoint.server.http.ClientLimits;
-import io.crashpoint.server.http.HttpConnection;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -18,10 +16,14 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Accepts connections on a node's port, and tells peers from HTTP clients by their first byte. */
 public final class NodeListener {
-  static final int MAX_PENDING_COUNT = ClientLimits.MAX_CONNECTION_COUNT * 3 / 2;
+  static final int MAX_PENDING_COUNT = 1_536;
+
+  private static final int FIRST_BYTE_TIMEOUT_SECONDS = 120;
 
   /** A connection that stops reading holds at most this many bytes beyond its limit. */
   private static final int MAX_READ_BYTES = 16 << 10;
@@ -35,9 +37,11 @@ public final class NodeListener {
 
   private NodeListener() {}
 
+  /** With {@code tls}, a connection must present a certificate that it trusts. */
   public static void bindPort(
       InetSocketAddress address,
       EventLoopGroup eventLoops,
+      @Nullable SSLContext tls,
       Protocol peerProtocol,
       Protocol httpProtocol)
       throws IOException {
@@ -55,6 +59,7 @@ public final class NodeListener {
                   @Override
                   protected void initChannel(Channel channel) {
                     pending.addChannel(channel);
+                    PeerProtocol.addTlsHandler(channel.pipeline(), tls, false);
                     Runnable onAdmitted = () -> pending.removeChannel(channel);
                     channel
                         .pipeline()
@@ -79,7 +84,7 @@ public final class NodeListener {
       this.onAdmitted = onAdmitted;
       this.peerProtocol = peerProtocol;
       this.httpProtocol = httpProtocol;
-      channel.pipeline().addFirst(new ReadTimeoutHandler(HttpConnection.IDLE_TIMEOUT_SECONDS));
+      channel.pipeline().addFirst(new ReadTimeoutHandler(FIRST_BYTE_TIMEOUT_SECONDS));
     }
 
     @Override

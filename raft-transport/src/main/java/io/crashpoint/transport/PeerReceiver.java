@@ -1,9 +1,8 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.raft.Message;
 import io.crashpoint.raft.MessageCodec;
-import io.crashpoint.server.http.ForwardingProofs;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

@@ -1,4 +1,4 @@
-package io.crashpoint.server.node;
+package io.crashpoint.transport;
 
 import io.crashpoint.raft.Message;
 

@@ -1,4 +1,4 @@
-package io.crashpoint.server.node;
+package io.crashpoint.transport;
 
 import io.crashpoint.raft.ProtocolExecutor;
 import io.netty.util.concurrent.DefaultEventExecutor;
@@ -7,11 +7,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** One thread. An exception that escapes a task goes to {@code failureHandler}. */
-final class SerialExecutor implements ProtocolExecutor {
+public final class SerialExecutor implements ProtocolExecutor {
   private final DefaultEventExecutor executor;
   private final Consumer<Throwable> failureHandler;
 
-  SerialExecutor(String name, Consumer<Throwable> failureHandler) {
+  public SerialExecutor(String name, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
     executor = new DefaultEventExecutor(new DefaultThreadFactory(name, true));
   }
@@ -25,6 +25,12 @@ final class SerialExecutor implements ProtocolExecutor {
   @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
   public void scheduleTask(long delayMillis, Runnable task) {
     executor.schedule(() -> runGuarded(task), delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Ends the thread after the queued tasks, and drops the timers. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the thread.
+  public void stopThread() {
+    executor.shutdownGracefully(0, 1, TimeUnit.SECONDS);
   }
 
   private void runGuarded(Runnable task) {

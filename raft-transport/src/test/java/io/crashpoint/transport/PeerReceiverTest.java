@@ -1,4 +1,4 @@
-package io.crashpoint.server.network;
+package io.crashpoint.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
