@@ -1,18 +1,20 @@
 # The bundled library fails the idle voter-change check in one of a million runs
 
-- State: open
+- State: fixed
 - Found by: `check --runs 1000000 --seed 50202` at commit 09154073
-- Test: none yet; `./crashpoint replay journal/bugs/good-library-stalls-in-idle-voter-change.yaml` shows it
+- Test: `VoterChangeProgressIT.acceptsAbandonedCatchUpOfANodeThatLacksOnlyConfigurationEntries`
 
 ## Symptom
 
-One run ends with `no-progress`: the requested voter change did not commit in an idle cluster. It replays. The other 999,999 runs passed.
+One run ended with `no-progress`: the requested voter change did not commit in an idle cluster. The other 999,999 runs passed.
 
 ## Cause
 
-Not diagnosed. It is a false alarm of that check, or a stall of the library. The run has `catch_up_election_timeouts: 3`, as had an earlier
-false alarm in which the leader rightly abandoned a slow catch-up.
+A false alarm. The new voter had every command, and lacked only configuration entries, which the leader had compacted. Its snapshot transfer
+outlasted `catch_up_election_timeouts: 3`, so the leader rightly abandoned the change. Each attempt appended two entries, which caused a new snapshot and so
+a new transfer. The check exempts an abandoned catch-up, but measured the lag in commands alone.
 
 ## Fix
 
-None.
+A new voter also lags if its log ends before the leader's commit index. The check no longer samples that once, at the end, when a transfer may just have
+ended too late. It requires the change only if the new voters had no lag for a whole election timeout.

@@ -59,4 +59,18 @@ class VoterChangeProgressIT {
 
     assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
   }
+
+  @Test
+  void acceptsAbandonedCatchUpOfANodeThatLacksOnlyConfigurationEntries() {
+    String script =
+        """
+        cluster: {voters: 3, spares: 3}, snapshot: {bytes: 200KB, chunk_bytes: 1KiB, interval: 2}, network: {delay: 8ms},
+        library: {catch_up_election_timeouts: 3, pipeline_depth: 1, retained_entries: 0, segment_bytes: 128},
+        steps: [{elect: A}, {write: 5}, {change_learners: [D, E, F]}, {catch_up: all},
+          {change_learners: [E, F]}, {change_learners: E}, {change_learners: F}, {change_learners: E},
+          {snapshot: A}, {wait: 1s}, {change_voters: {to: [A, B, C, D], optional: true}}]
+        """;
+
+    assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
+  }
 }

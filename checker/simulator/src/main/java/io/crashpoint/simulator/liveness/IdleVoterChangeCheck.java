@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -33,6 +34,10 @@ public final class IdleVoterChangeCheck {
   private final long initialVoters;
   private final long requestedVoters;
   private final long startMicros;
+  private long lastLagMicros;
+
+  /** Whether the new voters have had no lag for a whole election timeout during the wait. */
+  private boolean caughtUp;
 
   /** Must be created before the change is first requested. */
   public IdleVoterChangeCheck(
@@ -77,9 +82,15 @@ public final class IdleVoterChangeCheck {
       return;
     }
     cluster.setSettling(true);
+    lastLagMicros = context.queue().getNowMicros();
     WaitResult result =
-        progress.waitUntil(() -> completed.getAsBoolean() || !faults.isFaultFree(), request);
-    if (!isCatchUpIncomplete()) {
+        progress.waitUntil(
+            () -> completed.getAsBoolean() || !faults.isFaultFree(),
+            () -> {
+              sampleCatchUp();
+              request.run();
+            });
+    if (caughtUp) {
       stalls.reportStall(
           result,
           group.getLeader(),
@@ -88,17 +99,30 @@ public final class IdleVoterChangeCheck {
     cluster.setSettling(false);
   }
 
+  /** A catch-up that ends just after the library has abandoned it does not count. */
+  private void sampleCatchUp() {
+    long nowMicros = context.queue().getNowMicros();
+    if (isCatchUpIncomplete()) {
+      lastLagMicros = nowMicros;
+    }
+    caughtUp |= nowMicros - lastLagMicros >= context.getElectionTimeouts(1);
+  }
+
   /**
-   * Returns whether a new voter has been contacted, and still lags. A library may abandon each
-   * catch-up that outlasts a timeout of its own.
+   * Returns whether a new voter has been contacted, and still lacks a committed entry of any kind.
+   * A library may abandon each catch-up that outlasts a timeout of its own.
    */
   private boolean isCatchUpIncomplete() {
-    long savedIndex = group.getValidator().getLastSavedCommandIndex();
+    TraceValidator validator = group.getValidator();
+    ClusterNode leader = group.getLeader();
+    long commitIndex = leader == null ? 0 : validator.getNodeView(leader.getId()).commitIndex();
     return Arrays.stream(NodeSet.toArray(requestedVoters & ~group.getSavedVoters()))
+        .filter(node -> cluster.getNetwork().getTraffic().hasSentTo(node, startMicros))
         .anyMatch(
             node ->
-                group.getAppliedCommandIndex(cluster.getNode(node)) < savedIndex
-                    && cluster.getNetwork().getTraffic().hasSentTo(node, startMicros));
+                validator.getNodeView(node).lastIndex() < commitIndex
+                    || group.getAppliedCommandIndex(cluster.getNode(node))
+                        < validator.getLastSavedCommandIndex());
   }
 
   /** A node that lost its disk may wait for a write before it counts in a quorum. */
