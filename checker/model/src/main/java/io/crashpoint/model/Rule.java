@@ -7,6 +7,9 @@ public enum Rule {
   SAVED_ENTRY_LOST(
       Severity.DATA_LOSS,
       "A saved entry keeps its index and content, and every later leader holds it."),
+  NOT_LINEARIZABLE(
+      Severity.DATA_LOSS,
+      "The operations of client processes have a sequential order that respects real time."),
   DURABLE_ENTRY_LOST(
       Severity.DATA_LOSS,
       "A restarted node holds every entry that it acknowledged or reported durable."),

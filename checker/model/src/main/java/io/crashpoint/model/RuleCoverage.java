@@ -14,6 +14,13 @@ public final class RuleCoverage {
   /** Returns the lowest level at which {@code rule} is checked. */
   public static ClaimLevel getRequiredLevel(Rule rule) {
     return switch (rule) {
+      case NOT_LINEARIZABLE,
+          CANNOT_RESTART,
+          NODE_FAILED,
+          NODE_HUNG,
+          NO_PROGRESS,
+          ACTIVE_AFTER_STOP ->
+          ClaimLevel.CLIENTS;
       case TWO_LEADERS -> ClaimLevel.LEADERS;
       case WRONG_RECOVERED_VOTERS, WRONG_VOTERS -> ClaimLevel.VOTERS;
       case DURABLE_ENTRY_LOST, DOUBLE_VOTE, WRONG_RECOVERED_VOTE -> ClaimLevel.MESSAGES;
@@ -53,7 +60,9 @@ public final class RuleCoverage {
                         .filter(rule -> getRequiredLevel(rule, profile) == level)
                         .map(Rule::getId)
                         .collect(Collectors.joining(", ")),
-                    level == ClaimLevel.VOTERS ? " and all voter changes" : "",
+                    level == ClaimLevel.VOTERS && profile.claimLevel() != ClaimLevel.CLIENTS
+                        ? " and all voter changes"
+                        : "",
                     level.getAddedClaims(),
                     level));
       }

@@ -186,6 +186,23 @@ final class StateCases {
             Rule.DURABLE_ENTRY_LOST,
             "acknowledged-entries-missing",
             bad -> createSavedWrite().crashNode(B).startNode(B).recoverNode(B, bad ? 1 : 2)),
+        new RuleCase(
+            Rule.NOT_LINEARIZABLE,
+            "completed-write-missing",
+            bad ->
+                createSavedWrite()
+                    .emitEvent(
+                        A,
+                        new Event.OperationStarted(
+                            1, A, Event.OperationKind.WRITE, "key", "", "v1"))
+                    .emitEvent(A, new Event.OperationEnded(1, Event.OperationResult.SUCCEEDED, ""))
+                    .emitEvent(
+                        B,
+                        new Event.OperationStarted(2, B, Event.OperationKind.READ, "key", "", ""))
+                    .emitEvent(
+                        B,
+                        new Event.OperationEnded(
+                            2, Event.OperationResult.SUCCEEDED, bad ? "" : "v1"))),
         RuleCase.omitStep(
             Rule.ACKNOWLEDGED_SNAPSHOT_LOST,
             "snapshot-behind-acknowledgement",

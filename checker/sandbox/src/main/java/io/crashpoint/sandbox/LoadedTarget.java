@@ -96,6 +96,7 @@ public final class LoadedTarget implements Closeable {
 
   /** Without decoded messages, the rules about them would pass without having checked anything. */
   private static void checkClaimLevel(TargetBundle bundle, Target target) {
+    ClientDeclarations.checkDeclarations(bundle.name(), target);
     if (target.usesSockets()
         && target.getProtocolProfile().claimLevel().includes(ClaimLevel.MESSAGES)) {
       throw new IllegalArgumentException(

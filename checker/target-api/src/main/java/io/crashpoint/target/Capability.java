@@ -16,6 +16,9 @@ public enum Capability {
   /** {@link TargetNode#addLearner} and {@link TargetNode#removeLearner} work. */
   LEARNERS,
 
+  /** {@code TargetClient.changeVoters} works. Only the claim level {@code CLIENTS} needs this. */
+  CLIENT_VOTER_CHANGES,
+
   /** A node that was removed may be added again under the same id. */
   REJOIN_AFTER_REMOVAL,
 

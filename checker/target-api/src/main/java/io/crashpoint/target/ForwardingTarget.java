@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
@@ -71,6 +72,16 @@ public abstract class ForwardingTarget implements Target {
   @Override
   public int getAcceptedCommandBytes(NodeSettings settings) {
     return delegate.getAcceptedCommandBytes(settings);
+  }
+
+  @Override
+  public boolean hasClients() {
+    return delegate.hasClients();
+  }
+
+  @Override
+  public TargetClient openClient(ProcessEnvironment environment, int node) throws Exception {
+    return delegate.openClient(environment, node);
   }
 
   @Override

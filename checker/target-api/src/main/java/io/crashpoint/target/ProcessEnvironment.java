@@ -1,6 +1,8 @@
 package io.crashpoint.target;
 
+import io.crashpoint.trace.NodeSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,11 @@ public interface ProcessEnvironment {
 
   /** Returns the ids of all nodes that the run may start, spares included, in ascending order. */
   List<Integer> getNodeIds();
+
+  /** Returns the host name of {@code node} under {@code sockets=simulated}, such as "node-a". */
+  static String getHostName(int node) {
+    return "node-" + NodeSet.formatNode(node).toLowerCase(Locale.ROOT);
+  }
 
   /** Returns the timeouts, sizes and library settings that were chosen for this run. */
   NodeSettings getSettings();

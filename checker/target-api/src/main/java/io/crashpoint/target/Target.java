@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
@@ -31,4 +32,17 @@ public interface Target extends TargetDeclarations {
    * writes and sends are refused.
    */
   TargetNode startNode(NodeEnvironment environment) throws IOException;
+
+  /** Returns whether client processes call the nodes, through {@link #openClient}. */
+  default boolean hasClients() {
+    return false;
+  }
+
+  /**
+   * Opens a client in a client process, which outlives the nodes. It contacts {@code node} first,
+   * and may follow redirects or fail over. The call may block, and is repeated if it throws.
+   */
+  default TargetClient openClient(ProcessEnvironment environment, int node) throws Exception {
+    throw new UnsupportedOperationException("the adapter does not implement openClient");
+  }
 }

@@ -6,6 +6,12 @@ package io.crashpoint.trace;
  */
 public enum ClaimLevel {
   /**
+   * The adapter starts servers and performs client operations. No rule needs a log index, and the
+   * history of the clients is checked for linearizability.
+   */
+  CLIENTS("the results of client operations"),
+
+  /**
    * The adapter starts nodes, carries their messages, submits commands, drives the state machine
    * and reports each {@link RecoveredState}. The checker finds the leader by trial writes.
    */

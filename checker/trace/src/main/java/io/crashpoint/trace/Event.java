@@ -104,6 +104,38 @@ public sealed interface Event {
    */
   record VoterChangeAcknowledged(Configuration configuration) implements Event {}
 
+  /**
+   * Fact: a client process began an operation on {@code key} through {@code server}. Each written
+   * value is unique for its key; an empty one stands for an absent key.
+   *
+   * @param expected the precondition of a compare-and-set
+   */
+  record OperationStarted(
+      long callId, int server, OperationKind kind, String key, String expected, String value)
+      implements Event {}
+
+  /** What a client process asks for. */
+  enum OperationKind {
+    READ,
+    /** A put, or a delete if the value is empty. */
+    WRITE,
+    COMPARE_AND_SET
+  }
+
+  /** Fact: that operation ended. {@code value} is what a read or a mismatch found. */
+  record OperationEnded(long callId, OperationResult result, String value) implements Event {}
+
+  /** What a client process was told. */
+  enum OperationResult {
+    SUCCEEDED,
+    /** A compare-and-set found another value than the expected one. */
+    MISMATCH,
+    /** The operation has no effect. */
+    REFUSED,
+    /** The operation may take effect once, at any later time. */
+    UNKNOWN
+  }
+
   /** Fact: the state machine applied a command; {@code stateDigest} is its digest afterwards. */
   record Applied(long index, long commandHash, long stateDigest) implements Event {}
 

@@ -33,4 +33,9 @@ public record RecoveredState(
     long lastTerm,
     long commitIndex,
     Configuration configuration,
-    StateDigest state) {}
+    StateDigest state) {
+  /** Stands for the state of a server at {@link ClaimLevel#CLIENTS}, which is not read back. */
+  public static final RecoveredState UNREPORTED =
+      new RecoveredState(
+          0, NodeSet.NO_NODE, null, 1, List.of(), 0, 0, 0, Configuration.EMPTY, StateDigest.EMPTY);
+}

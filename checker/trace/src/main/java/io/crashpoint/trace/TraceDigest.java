@@ -1,5 +1,6 @@
 package io.crashpoint.trace;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,12 @@ public final class TraceDigest implements EventSink {
       return mix(42, hashConfiguration(change.configuration()));
     } else if (event instanceof Event.SnapshotAcknowledged acknowledged) {
       return mix(43, acknowledged.index());
+    } else if (event instanceof Event.OperationStarted request) {
+      long call = mix(mix(mix(60, request.callId()), request.server()), request.kind().ordinal());
+      return mix(call, List.of(request.key(), request.expected(), request.value()).hashCode());
+    } else if (event instanceof Event.OperationEnded response) {
+      long call = mix(mix(61, response.callId()), response.result().ordinal());
+      return mix(call, response.value().hashCode());
     } else if (event instanceof Event.SnapshotSaved saved) {
       return mix(27, hashSnapshot(saved.snapshot()));
     } else if (event instanceof Event.InstallStarted started) {

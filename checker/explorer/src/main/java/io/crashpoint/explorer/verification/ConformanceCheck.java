@@ -62,13 +62,17 @@ record ConformanceCheck(
               Event.WriteAcknowledged.class,
               "call OperationCallback.onSuccess with the entry's index"),
           expectEvent(
-              Event.StorageCalled.class,
-              "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore"));
+                  Event.StorageCalled.class,
+                  "there is no crash point: keep files in NodeEnvironment.getDataDirectory, or use DeclaredStore")
+              .withLevel(ClaimLevel.CLIENTS));
 
   static final String INSTALL_NAME = "snapshot install";
 
   /** Returns the further checks for a target with {@code capabilities} at {@code level}. */
   static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities, ClaimLevel level) {
+    if (level == ClaimLevel.CLIENTS) {
+      return ClientChecks.listServerChecks(capabilities);
+    }
     List<ConformanceCheck> checks = new ArrayList<>();
     checks.add(
         createCheck(

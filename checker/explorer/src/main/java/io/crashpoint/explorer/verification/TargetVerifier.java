@@ -100,6 +100,9 @@ public final class TargetVerifier {
     }
     ConformanceCheck.listFeatureChecks(target.getTarget().getCapabilities(), getClaimLevel())
         .forEach(this::runConformanceCheck);
+    if (target.getTarget().hasClients()) {
+      ClientChecks.listOperationChecks().forEach(this::runConformanceCheck);
+    }
     if (runCheck("recovery from the disk alone", this::findProbeProblem)) {
       runCheck("setting choices", this::findSettingProblem);
     }

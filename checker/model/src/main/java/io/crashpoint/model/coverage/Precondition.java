@@ -22,6 +22,7 @@ public enum Precondition {
   WRITE_REPLY(ClaimLevel.STATE_MACHINE, "an acknowledged write"),
   REFUSAL(ClaimLevel.STATE_MACHINE, "a write that the library refused as having no effect"),
   READ_AFTER_REPLY(ClaimLevel.STATE_MACHINE, "a read that began after an acknowledged write"),
+  CLIENT_READ(ClaimLevel.CLIENTS, "a client process's read of a key after an acknowledged write"),
   ELECTION(ClaimLevel.LEADERS, "an election"),
   ELECTION_QUORUM(ClaimLevel.LOG, "an election with known voters"),
   ELECTION_AFTER_COMMIT(ClaimLevel.LOG, "an election after a commit"),
@@ -44,8 +45,8 @@ public enum Precondition {
   INSTALL_START(ClaimLevel.LOG, "the start of an install"),
   INSTALL_END(ClaimLevel.LOG, "a finished install"),
   RESTORE(ClaimLevel.STATE_MACHINE, "a running node's restore of a snapshot"),
-  RUNNING_NODE(ClaimLevel.STATE_MACHINE, "a node that finished its recovery"),
-  RESTART(ClaimLevel.STATE_MACHINE, "a restart"),
+  RUNNING_NODE(ClaimLevel.CLIENTS, "a node that finished its recovery"),
+  RESTART(ClaimLevel.CLIENTS, "a restart"),
 
   RECOVERED_LOG(ClaimLevel.STATE_MACHINE, "a recovery of log entries"),
   RECOVERED_HISTORY(ClaimLevel.LOG, "a recovery of entries that the node had reported"),
@@ -65,7 +66,11 @@ public enum Precondition {
       Rule.ACTIVE_BEFORE_RECOVERY, "a message or a client call for a node in recovery"),
   FINAL_WRITE(Rule.NO_PROGRESS, "a write after the last fault"),
   FINAL_READ(Rule.NO_PROGRESS, "a read after the last fault"),
-  FINAL_RECOVERY(Rule.NO_PROGRESS, "a restarted node after the last fault"),
+  FINAL_CLIENT_READS(
+      ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "a read of every written key after the last fault"),
+  BARE_MAJORITY(
+      ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "each voter in a bare majority after the last fault"),
+  FINAL_RECOVERY(ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "a restarted node after the last fault"),
   FINAL_REQUESTS(Rule.NO_PROGRESS, "a reported request before the end of a run"),
   QUORUM_AFTER_DISK_LOSS(Rule.NO_PROGRESS, "a quorum that needs a voter which lost its disk"),
   ACCEPTED_SIZE(Rule.NO_PROGRESS, "a command of an exact size"),
@@ -86,8 +91,9 @@ public enum Precondition {
   JOINT_EXIT(Rule.NO_PROGRESS, "changed voters at the end of a run"),
   CLOSED_DELETED_FILES(Rule.RESOURCE_LEAK, "a member without faults at the end of a run"),
   FILE_LIMITS(Rule.RESOURCE_LEAK, "an idle member with a file that a limit names"),
-  CLOSED_FILES_AT_STOP(Rule.RESOURCE_LEAK, "a completed stop"),
-  HOST_OUTLIVES_NODE(Rule.ACTIVE_AFTER_STOP, "a process that outlived its node"),
+  CLOSED_FILES_AT_STOP(ClaimLevel.CLIENTS, Rule.RESOURCE_LEAK, "a completed stop"),
+  HOST_OUTLIVES_NODE(
+      ClaimLevel.CLIENTS, Rule.ACTIVE_AFTER_STOP, "a process that outlived its node"),
   CHANGE_BESIDE_LEARNER(
       Rule.UNREQUESTED_REMOVAL, "a saved voter change beside a learner that no request removed"),
   LEARNER_REQUEST_FOR_VOTER(Rule.UNREQUESTED_REMOVAL, "a request to add a voter as a learner"),
@@ -99,13 +105,15 @@ public enum Precondition {
   private final String description;
 
   Precondition(ClaimLevel requiredLevel, String description) {
-    this.requiredLevel = requiredLevel;
-    simulatorRule = null;
-    this.description = description;
+    this(requiredLevel, null, description);
   }
 
   Precondition(Rule simulatorRule, String description) {
-    requiredLevel = ClaimLevel.STATE_MACHINE;
+    this(ClaimLevel.STATE_MACHINE, simulatorRule, description);
+  }
+
+  Precondition(ClaimLevel requiredLevel, @Nullable Rule simulatorRule, String description) {
+    this.requiredLevel = requiredLevel;
     this.simulatorRule = simulatorRule;
     this.description = description;
   }

@@ -1,10 +1,12 @@
 package io.crashpoint.model.outcome;
 
+import io.crashpoint.model.Answer;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.claim.Acknowledgement;
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.coverage.SubCase;
+import io.crashpoint.model.linearizability.ClientHistoryRules;
 import io.crashpoint.model.rules.AppointmentRules;
 import io.crashpoint.model.rules.ClientRules;
 import io.crashpoint.model.rules.ElectionRules;
@@ -37,21 +39,29 @@ public final class OutcomeModel {
   private final AppliedHistory history;
   private final ApplyRules applyRules;
   private final PromiseRules promiseRules;
+  private final ClientHistoryRules clientHistory;
+
+  /** At {@link ClaimLevel#CLIENTS}, the last acknowledged voters stand for the saved ones. */
+  private Configuration acknowledgedConfiguration;
 
   /** The acknowledged changes in the order of their replies; a node may apply them only later. */
   private final List<VoterChange> acknowledgedChanges = new ArrayList<>();
 
-  public OutcomeModel(Model model) {
+  public OutcomeModel(Model model, ClientHistoryRules clientHistory) {
     this.model = model;
     level = model.profile.claimLevel();
     history = new AppliedHistory(model.initialConfiguration);
     applyRules = new ApplyRules(model, history);
     promiseRules = new PromiseRules(model, history);
+    this.clientHistory = clientHistory;
+    acknowledgedConfiguration = model.initialConfiguration;
   }
 
   /** Checks {@code event}; throws {@link Model.Rejection} if it breaks a rule. */
   public void checkEvent(NodeState node, Event event) {
-    if (event instanceof Event.MessageSent sent) {
+    if (level == ClaimLevel.CLIENTS) {
+      checkServerEvent(node, event);
+    } else if (event instanceof Event.MessageSent sent) {
       if (level.includes(ClaimLevel.MESSAGES)) {
         promiseRules.checkSent(node, sent.receiver(), sent.message());
       }
@@ -70,7 +80,20 @@ public final class OutcomeModel {
       ClientRules.checkRead(model, node, read, history.isSaved(read.state()));
     } else if (event instanceof Event.ClientFailed failed) {
       node.apply.readBounds.remove(failed.callId());
+
     } else {
+      checkRareEvent(node, event);
+    }
+  }
+
+  /** Of a server that only its clients observe, nothing but its lifecycle is judged. */
+  private void checkServerEvent(NodeState node, Event event) {
+    if (event instanceof Event.VoterChangeAcknowledged change) {
+      acknowledgedConfiguration = change.configuration();
+    } else if (event instanceof Event.Started
+        || event instanceof Event.Recovered
+        || event instanceof Event.Crashed
+        || event instanceof Event.Failed) {
       checkRareEvent(node, event);
     }
   }
@@ -105,6 +128,7 @@ public final class OutcomeModel {
       acknowledgedChanges.add(
           new VoterChange(
               node.id, node.apply.acknowledgedChangeIndex, change.configuration().voters()));
+
     } else if (event instanceof Event.SteppedDown) {
       node.endLeadership();
     } else if (event instanceof Event.ConfigurationApplied applied
@@ -149,6 +173,9 @@ public final class OutcomeModel {
 
   /** Judges {@code state} as the result of a crash at {@code obligation}; changes nothing. */
   public RecoveryCheck checkRecovery(RecoveryObligation obligation, RecoveredState state) {
+    if (level == ClaimLevel.CLIENTS) {
+      return new RecoveryCheck(null, Answer.UNKNOWN, Answer.UNKNOWN, false, 0);
+    }
     return new ReadBackRules(model, history, obligation, state).checkRecovery();
   }
 
@@ -180,6 +207,11 @@ public final class OutcomeModel {
     if (!model.complete) {
       return List.of("claim level " + level + " needs every event of every node in one order");
     }
+    if (level == ClaimLevel.CLIENTS) {
+      return clientHistory.isWriteRead()
+          ? List.of()
+          : List.of("the trace shows no read of a key after an acknowledged write");
+    }
     long[] acknowledgedIndexes = new long[NodeSet.MAX_NODE_COUNT];
     for (VoterChange change : acknowledgedChanges) {
       long minIndex = Math.max(change.startIndex(), acknowledgedIndexes[change.node()]);
@@ -198,16 +230,19 @@ public final class OutcomeModel {
     return history.getSavedIndex() == 0 ? List.of("the trace shows no saved entry") : List.of();
   }
 
+  /** Without indexes, the number of acknowledged writes stands for it. */
   public long getSavedIndex() {
-    return history.getSavedIndex();
+    return level == ClaimLevel.CLIENTS ? getSavedCommandCount() : history.getSavedIndex();
   }
 
   public Configuration getSavedConfiguration() {
-    return history.getConfiguration(Long.MAX_VALUE).getValue();
+    return level == ClaimLevel.CLIENTS
+        ? acknowledgedConfiguration
+        : history.getConfiguration(Long.MAX_VALUE).getValue();
   }
 
   public long getSavedCommandCount() {
-    return history.commands.size();
+    return history.commands.size() + clientHistory.getAcknowledgedWriteCount();
   }
 
   public long getLastSavedCommandIndex() {

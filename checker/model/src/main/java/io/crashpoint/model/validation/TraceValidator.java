@@ -8,6 +8,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.linearizability.ClientHistoryRules;
 import io.crashpoint.model.outcome.OutcomeModel;
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.partial.TraceCoverage;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 public final class TraceValidator implements EventSink {
   private final Model model;
   private final RefusalRules refusals = new RefusalRules();
+  private final ClientHistoryRules clientHistory;
   private final @Nullable NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
   private final List<Violation> violations = new ArrayList<>();
 
@@ -67,7 +69,11 @@ public final class TraceValidator implements EventSink {
 
   public TraceValidator(Model model) {
     this.model = model;
-    outcomes = model.profile.claimLevel() == ClaimLevel.LOG ? null : new OutcomeModel(model);
+    clientHistory = new ClientHistoryRules(model);
+    outcomes =
+        model.profile.claimLevel() == ClaimLevel.LOG
+            ? null
+            : new OutcomeModel(model, clientHistory);
   }
 
   public NodeState getNode(int id) {
@@ -98,7 +104,11 @@ public final class TraceValidator implements EventSink {
 
     model.history.captureRecorded |= event instanceof Event.SnapshotCaptured;
     try {
-      if (outcomes == null) {
+      if (event instanceof Event.OperationStarted request) {
+        clientHistory.recordRequest(request);
+      } else if (event instanceof Event.OperationEnded response) {
+        clientHistory.checkResponse(state, response);
+      } else if (outcomes == null) {
         EventDispatcher.dispatchEvent(model, state, event);
       } else if (model.complete) {
         outcomes.checkEvent(state, event);
@@ -235,6 +245,7 @@ public final class TraceValidator implements EventSink {
       addViolation(violation);
     }
 
+    clientHistory.finishTrace().forEach(this::addViolation);
     var coverage = new TraceCoverage(model.history, recordedPass.model);
     for (int id = 0; id < nodes.length; id++) {
       coverage.addNode(recordedPass.getNode(id));

@@ -6,10 +6,14 @@ import io.crashpoint.simulator.network.TcpTransport;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.node.ProcessView;
 import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.ProcessEnvironment;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
 
 /**
  * A process without a replica, on a machine of its own. It has its own disk, threads, connections
@@ -21,12 +25,21 @@ public final class ClientProcess implements IncarnationHost {
   private final int id;
   private final Incarnation incarnation;
   private final TcpHost tcpHost;
+  private final ProcessEnvironment environment;
+  private final EventQueue queue;
+
+  /** Client processes are the last nodes of a trace: Z, then Y. */
+  private final int traceId;
+
   private long sequence;
 
   ClientProcess(RunContext context, Recorder recorder, TcpTransport tcp, int id) {
     this.recorder = recorder;
     this.id = id;
+    queue = context.queue();
+    traceId = NodeSet.MAX_NODE_COUNT - 1 - (id - context.scenario().settings().getNodeCount());
     incarnation = new Incarnation(context, this, id, 1, DiskImage.EMPTY);
+    environment = new ProcessView(context, incarnation);
     tcpHost =
         tcp.addHost(
             (receiver, bytes) -> incarnation.recordEvent(tcp.createWriteEvent(receiver, bytes)));
@@ -34,6 +47,20 @@ public final class ClientProcess implements IncarnationHost {
 
   public Incarnation getIncarnation() {
     return incarnation;
+  }
+
+  public ProcessEnvironment getEnvironment() {
+    return environment;
+  }
+
+  /** Records an event of an operation in {@code trace}. Other events reach only the digest. */
+  public void recordClientEvent(GroupTrace trace, Event event) {
+    recorder.recordEvent(new GroupTrace[] {trace}, traceId, 1, sequence++, event);
+  }
+
+  @Override
+  public void writeLog(String text) {
+    recorder.getListener().onLog(queue.getNowMicros(), traceId, text);
   }
 
   @Override

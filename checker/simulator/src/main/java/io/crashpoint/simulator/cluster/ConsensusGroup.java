@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class ConsensusGroup {
   private final List<GroupMember> members = new ArrayList<>();
   private BiConsumer<ClusterNode, WorkloadDriver.Observation> workloadListener =
       (node, observation) -> {};
+  private @Nullable Function<ClusterNode, TargetNode> operatorProxies;
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
   private long electionMicros;
@@ -75,10 +77,17 @@ public final class ConsensusGroup {
     return getMember(node).findReplica();
   }
 
+  /** Makes {@link #submitCall} call {@code proxies} in place of the libraries. */
+  public void setOperatorProxies(Function<ClusterNode, TargetNode> proxies) {
+    operatorProxies = proxies;
+  }
+
   /** Calls the library of the replica on {@code node}, if the node is running. */
   public void submitCall(ClusterNode node, Consumer<TargetNode> call) {
     Replica replica = findReplica(node);
-    if (replica != null) {
+    if (replica != null && operatorProxies != null) {
+      call.accept(operatorProxies.apply(node));
+    } else if (replica != null) {
       replica.submitCall(call);
     }
   }

@@ -40,6 +40,8 @@ final class RequiredDeclarations {
           profile.configurationEffect() == ProtocolProfile.ConfigurationEffect.ON_APPLY;
       case APPLIED_CONFIGURATION -> profile.claimLevel() != ClaimLevel.LOG;
       case JOINT_EXIT -> profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
+      case CLIENT_READ, FINAL_CLIENT_READS -> target.hasClients();
+      case BARE_MAJORITY -> profile.claimLevel() == ClaimLevel.CLIENTS;
       case WORKLOAD_REPLAY -> hasWorkload;
       default -> true;
     };

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -11,6 +12,7 @@ import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
@@ -74,6 +76,25 @@ public final class LivenessCheck {
     // Damaged data may legally stop or stall its node, so all nodes are then awaited only briefly.
     boolean corrupted = cluster.isAnyNodeCorrupted();
     long bound = corrupted ? context.getElectionTimeouts(10) : bounds.getBoundMicros();
+    ClientProcesses processes = clients.getProcesses();
+    ClientServiceCheck service =
+        processes == null ? null : new ClientServiceCheck(context, group, processes, this);
+    if (service == null || context.getClaimLevel() != ClaimLevel.CLIENTS) {
+      if (checkReplication(corrupted, bound) && service != null) {
+        service.requireService(bound);
+      }
+    } else if (service.requireService(bound) && !corrupted) {
+      cluster.getNodes().forEach(node -> requireRecovery(node, bound));
+      service.requireEveryVoter(bound);
+    }
+    cluster.setSettling(false);
+    if (restartRequired || stalls.isRestartRequired() || isRecoveryUnchecked(initialCrashCount)) {
+      new LivenessCheck(context, group, clients, recorder).checkLiveness();
+    }
+  }
+
+  /** Runs the checks that need applied indexes; returns whether every member applied a write. */
+  private boolean checkReplication(boolean corrupted, long bound) {
     validator.recordPrecondition(Precondition.FINAL_WRITE, !corrupted);
     WaitResult result =
         progress.waitUntil(
@@ -100,10 +121,7 @@ public final class LivenessCheck {
     } else {
       new CleanupCheck(context, group, validator, this).checkFileLimits();
     }
-    cluster.setSettling(false);
-    if (restartRequired || stalls.isRestartRequired() || isRecoveryUnchecked(initialCrashCount)) {
-      new LivenessCheck(context, group, clients, recorder).checkLiveness();
-    }
+    return result.isCompleted();
   }
 
   /**

@@ -7,13 +7,13 @@ import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.ProcessEnvironment;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.IntStream;
 
 /**
@@ -45,6 +45,7 @@ public final class TcpTransport implements TcpLinks {
   private final int nodeCount;
   private final int bufferBytes;
   private LinkFilter dropFilter = LinkFilter.NONE;
+  private int partitionedClient = NodeSet.NO_NODE;
 
   TcpTransport(RunContext context, Network network) {
     this.context = context;
@@ -74,9 +75,7 @@ public final class TcpTransport implements TcpLinks {
     int id = listeners.size();
     listeners.add(listener);
     return hosts.addHost(
-        id < nodeCount
-            ? "node-" + NodeSet.formatNode(id).toLowerCase(Locale.ROOT)
-            : "client-" + (id - nodeCount + 1));
+        id < nodeCount ? ProcessEnvironment.getHostName(id) : "client-" + (id - nodeCount + 1));
   }
 
   /** Applies {@code filter} in addition to the partitions, until another is set. */
@@ -94,11 +93,18 @@ public final class TcpTransport implements TcpLinks {
     context.queue().scheduleAt(timeMicros, action);
   }
 
-  /** A client reaches every node, so that it also sees what an isolated one answers. */
+  /** Cuts the host {@code client} off from each node while that is isolated. */
+  public void applyIsolationTo(int client) {
+    partitionedClient = client;
+  }
+
+  /** Any other client reaches every node, so that it also sees what an isolated one answers. */
   @Override
   public boolean isBlocked(int sender, int receiver) {
-    return Math.max(sender, receiver) < nodeCount
-        && (network.isBlocked(sender, receiver) || dropFilter.isDropped(sender, receiver));
+    int lastHost = Math.max(sender, receiver);
+    return lastHost < nodeCount
+        ? network.isBlocked(sender, receiver) || dropFilter.isDropped(sender, receiver)
+        : lastHost == partitionedClient && network.isIsolated(Math.min(sender, receiver));
   }
 
   @Override

@@ -7,10 +7,8 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
-import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.target.TargetNode;
-import io.crashpoint.target.TaskExecutor;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
@@ -20,12 +18,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +28,10 @@ import org.jspecify.annotations.Nullable;
  * It has its own state machine and directory, and shares the disk, threads and clocks of its
  * process.
  */
-public final class Replica implements NodeEnvironment, NodeObserver {
+public final class Replica extends ProcessView implements NodeEnvironment, NodeObserver {
   /** The directory name of a replica that has the whole disk. */
   public static final String ROOT_DIRECTORY = "";
 
-  private final RunContext context;
-  private final Incarnation process;
   private final ReplicaHost host;
   private final String directoryName;
   private final KeyValueStateMachine stateMachine;
@@ -47,8 +40,7 @@ public final class Replica implements NodeEnvironment, NodeObserver {
   private boolean quorumEligible = true;
 
   Replica(RunContext context, Incarnation process, ReplicaHost host, String directoryName) {
-    this.context = context;
-    this.process = process;
+    super(context, process);
     this.host = host;
     this.directoryName = directoryName;
     workloadDriver =
@@ -184,65 +176,14 @@ public final class Replica implements NodeEnvironment, NodeObserver {
   }
 
   @Override
-  public int getNodeId() {
-    return process.getNodeId();
-  }
-
-  @Override
-  public List<Integer> getNodeIds() {
-    return IntStream.range(0, context.scenario().settings().getNodeCount()).boxed().toList();
-  }
-
-  @Override
   public Configuration getInitialConfiguration() {
     return RunContext.getInitialConfiguration(context.scenario());
-  }
-
-  @Override
-  public void writeLog(String text) {
-    process.writeLog(text);
-  }
-
-  @Override
-  public NodeSettings getSettings() {
-    return process.getSettings();
   }
 
   @Override
   public Path getDataDirectory() {
     Path root = process.getDataDirectory();
     return directoryName.equals(ROOT_DIRECTORY) ? root : root.resolve(directoryName);
-  }
-
-  @Override
-  public void setStorageRole(@Nullable String role) {
-    process.setStorageRole(role);
-  }
-
-  @Override
-  public long getTimeMillis() {
-    context.sandbox().countClockRead();
-    return process.getTimeMillis();
-  }
-
-  @Override
-  public long getWallClockOffsetMillis() {
-    return process.getWallClockOffsetMillis();
-  }
-
-  @Override
-  public Random getRandom() {
-    return process.getRandom();
-  }
-
-  @Override
-  public TaskExecutor getProtocolExecutor() {
-    return process.getScheduler().getProtocolExecutor();
-  }
-
-  @Override
-  public TaskExecutor createBackgroundExecutor(String name) {
-    return process.createBackgroundExecutor(name);
   }
 
   @Override

@@ -35,6 +35,8 @@ public final class ProgressTracker {
       return raiseIndex(node, IN_SNAPSHOT, captured.state().lastCommandIndex());
     } else if (event instanceof Event.SnapshotRestored restored) {
       return raiseIndex(node, IN_SNAPSHOT, restored.state().lastCommandIndex());
+    } else if (event instanceof Event.OperationEnded response) {
+      return response.result() == Event.OperationResult.SUCCEEDED;
     } else if (event instanceof Event.Crashed) {
       Arrays.fill(indexes, node * STAGE_COUNT, (node + 1) * STAGE_COUNT, 0);
       return true;

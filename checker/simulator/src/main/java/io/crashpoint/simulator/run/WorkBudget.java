@@ -151,7 +151,7 @@ public final class WorkBudget {
           sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK ? chunkBytes / BYTES_PER_WORK : 0;
     } else if (event instanceof Event.StorageCalled call) {
       work += call.call().equals("WRITE") ? call.length() / BYTES_PER_WORK : 0;
-    } else if (event instanceof Event.ClientCalled) {
+    } else if (event instanceof Event.ClientCalled || event instanceof Event.OperationStarted) {
       context.startedSteps().countCall();
       growCapacity();
     } else if (event instanceof Event.SnapshotCaptured) {

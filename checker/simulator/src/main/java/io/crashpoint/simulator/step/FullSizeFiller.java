@@ -9,6 +9,7 @@ import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.ClaimLevel;
 import java.util.function.Consumer;
 
 /**
@@ -34,6 +35,9 @@ final class FullSizeFiller {
   }
 
   void fillRun() {
+    if (context.getClaimLevel() == ClaimLevel.CLIENTS) {
+      return; // Snapshots and installs are not reported, so no run counts as full-size.
+    }
     RandomStream random = context.createRandom("fill", 0);
     runStep(new Step.Heal(Nodes.ALL));
     runStep(new Step.Restart(Nodes.ALL));

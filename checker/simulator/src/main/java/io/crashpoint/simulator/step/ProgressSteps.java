@@ -3,6 +3,7 @@ package io.crashpoint.simulator.step;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -72,6 +73,13 @@ final class ProgressSteps {
 
   /** A node that only {@code all} selects need not catch up if it cannot. */
   @Nullable String waitForCatchUp(Nodes selector) {
+    if (context.getClaimLevel() == ClaimLevel.CLIENTS) {
+      // No index shows the end of a catch-up, so the nodes get some time with a leader.
+      String cause =
+          monitor.runAttempts(() -> group.waitForLeader() ? null : LeaderSteps.NO_LEADER);
+      queue.advanceTime(context.getElectionTimeouts(1));
+      return cause;
+    }
     List<ClusterNode> nodes = group.selectNodes(selector);
     long commandIndex = validator.getLastSavedCommandIndex();
     return monitor.runAttempts(
@@ -115,6 +123,12 @@ final class ProgressSteps {
   /** Of the nodes that only {@code all} selects, the running members must take a snapshot. */
   @Nullable String takeSnapshots(Nodes selector) {
     List<ClusterNode> pendingNodes = new ArrayList<>(group.selectNodes(selector));
+    ClientProcesses processes = clients.getProcesses();
+    if (processes != null && context.getClaimLevel() == ClaimLevel.CLIENTS) {
+      pendingNodes.removeIf(node -> selector.all() && !(node.isRunning() && isMember(node)));
+      return monitor.runAttempts(
+          () -> processes.getOperator().takeSnapshots(pendingNodes, getSaveBoundMicros()));
+    }
     return monitor.runAttempts(
         () -> {
           for (SnapshotRequest request : requestSnapshots(pendingNodes)) {

@@ -52,7 +52,11 @@ final class VoterChangeSteps {
 
   /** Returns why {@code step} is incomplete, or null. */
   @Nullable String changeVoters(Step.ChangeVoters step) {
-    if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)) {
+    if (context.getClaimLevel() == ClaimLevel.CLIENTS) {
+      if (!cluster.hasCapability(Capability.CLIENT_VOTER_CHANGES)) {
+        return "the target does not declare CLIENT_VOTER_CHANGES";
+      }
+    } else if (!context.getClaimLevel().includes(ClaimLevel.VOTERS)) {
       return "the target's claim level is below " + ClaimLevel.VOTERS;
     }
 

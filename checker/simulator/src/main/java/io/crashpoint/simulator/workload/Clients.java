@@ -3,6 +3,7 @@ package io.crashpoint.simulator.workload;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Replica;
@@ -13,6 +14,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.workload.Workload;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import java.nio.ByteBuffer;
@@ -40,6 +42,10 @@ public final class Clients {
   private final DegenerateCommands degenerateCommands;
   private final boolean readsSupported;
   private final LeaderDiscovery leaderDiscovery;
+  private final @Nullable ClientProcesses processes;
+
+  /** The same, if they make every call. Otherwise they run beside the calls of the replicas. */
+  private final @Nullable ClientProcesses exclusiveProcesses;
 
   /**
    * The exact sizes at which a write failed, and no later write of at least that size succeeded.
@@ -68,6 +74,21 @@ public final class Clients {
     readsSupported =
         context.target().getTarget().getCapabilities().contains(Capability.LINEARIZABLE_READS);
     leaderDiscovery = new LeaderDiscovery(context, group, this);
+    boolean exclusive = context.getClaimLevel() == ClaimLevel.CLIENTS;
+    processes =
+        context.target().getTarget().hasClients()
+            ? new ClientProcesses(
+                context, group, exclusive ? leaderDiscovery::recordAcknowledgement : node -> {})
+            : null;
+    exclusiveProcesses = exclusive ? processes : null;
+    if (exclusiveProcesses != null) {
+      group.setOperatorProxies(exclusiveProcesses.getOperator()::createProxy);
+    }
+  }
+
+  /** Returns the client processes, or null if the target has no clients. */
+  public @Nullable ClientProcesses getProcesses() {
+    return processes;
   }
 
   /**
@@ -132,6 +153,10 @@ public final class Clients {
    * @param commandBytes the size of the command, or 0 to draw one
    */
   public void writeOnce(ClusterNode node, int commandBytes, Consumer<Boolean> completion) {
+    if (exclusiveProcesses != null) {
+      exclusiveProcesses.writeNewKey(node, commandBytes, completion);
+      return;
+    }
     long callId = ++callCount;
     Workload workload = context.target().getWorkload();
     byte[] command;
@@ -227,6 +252,13 @@ public final class Clients {
   }
 
   private void startCall(ClusterNode node, boolean read, Consumer<Boolean> completion) {
+    if (exclusiveProcesses != null) {
+      exclusiveProcesses.startOperation(node, completion);
+      return;
+    }
+    if (processes != null) {
+      processes.startOperation(node, success -> {});
+    }
     if (read && readsSupported) {
       submitCall(node, ++callCount, null, completion);
     } else {

@@ -73,12 +73,18 @@ public final class FakeRuns {
 
   /** Loads the fake adapter with the interception {@code policy}, and a library of classes. */
   public static LoadedTarget loadTarget(String policy, List<Class<?>> libraryClasses) {
+    return loadAdapter(List.of(FakeTarget.class, FakeNode.class), policy, libraryClasses);
+  }
+
+  /** The first of {@code adapterClasses} is the target. */
+  public static LoadedTarget loadAdapter(
+      List<Class<?>> adapterClasses, String policy, List<Class<?>> libraryClasses) {
     Path adapter =
         writeJar(
-            List.of(FakeTarget.class, FakeNode.class),
+            adapterClasses,
             Map.of(
                 "META-INF/services/" + Target.class.getName(),
-                FakeTarget.class.getName(),
+                adapterClasses.get(0).getName(),
                 InterceptionPolicy.RESOURCE_NAME,
                 policy));
     Path library = writeJar(libraryClasses, Map.of());

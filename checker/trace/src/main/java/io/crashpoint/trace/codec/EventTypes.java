@@ -14,7 +14,9 @@ final class EventTypes {
           Event.ConfigurationApplied.class,
           Event.WriteRefused.class,
           Event.VoterChangeAcknowledged.class,
-          Event.SnapshotAcknowledged.class);
+          Event.SnapshotAcknowledged.class,
+          Event.OperationStarted.class,
+          Event.OperationEnded.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

@@ -42,7 +42,9 @@ public record TraceManifest(
         default -> VERSION;
       };
     }
-    return event instanceof Event.SnapshotAcknowledged ? 3 : VERSION;
+    return event instanceof Event.OperationStarted || event instanceof Event.SnapshotAcknowledged
+        ? 3
+        : VERSION;
   }
 
   /** Raises the version of the manifest in {@code directory} to at least {@code version}. */

@@ -146,7 +146,7 @@ class TraceDirectoryTest {
         "A.ndjson|\"sequence\":4,|\"sequence\":4,\"host\":1,|A.ndjson:5: unknown key 'host'",
         "A.ndjson|\"first_removed_index\":14|\"first_removed_index\":-1|A.ndjson:19: first_removed_index: expected an integer from 0",
         "A.ndjson|\"receiver\":\"C\"|\"receiver\":\"C1\"|A.ndjson:6: receiver: node name 'C1'",
-        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:31: power_loss: expected one of",
+        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:33: power_loss: expected one of",
         "manifest.json|\"version\" : 3|\"version\" : 4|manifest.json:2: unknown trace version 4",
         "manifest.json|\"profile\" :|\"profile\"|manifest.json:3: Unexpected character"
       })
@@ -232,7 +232,7 @@ class TraceDirectoryTest {
     writeIncarnation(directory, TraceEncoding.NDJSON);
     editFile("A.ndjson", text -> text + " ".repeat(TraceFileReader.MAX_LINE_BYTES + 1));
     assertThatThrownBy(() -> readEvents(directory))
-        .hasMessageContaining("A.ndjson:32: line is longer");
+        .hasMessageContaining("A.ndjson:" + (EVENTS.size() + 1) + ": line is longer");
   }
 
   @Test

@@ -9,6 +9,7 @@ final class Consequences {
   static String describeViolation(Rule rule) {
     return switch (rule) {
       case SAVED_ENTRY_LOST -> "a committed entry is lost";
+      case NOT_LINEARIZABLE -> "the history of the clients is not linearizable";
       case DURABLE_ENTRY_LOST -> "acknowledged entries are lost";
       case ACKNOWLEDGED_ENTRY_DISCARDED -> "a node discards acknowledged entries";
       case COMMIT_WITHOUT_QUORUM -> "an entry is committed without a durable quorum";

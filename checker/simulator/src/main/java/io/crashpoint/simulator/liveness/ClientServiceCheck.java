@@ -1,0 +1,236 @@
+package io.crashpoint.simulator.liveness;
+
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.simulator.client.ClientProcesses;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.NodeSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * The end of a run, as client processes see it: a write succeeds, and then a read of every written
+ * key. Without applied indexes, a voter shows that it has caught up by serving in a bare majority.
+ * The leader is isolated first, so that the reads also reach the state of its successors.
+ */
+final class ClientServiceCheck {
+  private static final int QUORUM_ATTEMPT_COUNT = 10;
+  private static final int CONCURRENT_CALL_COUNT = 4;
+  private static final String NO_SERVICE = "the cluster served no client";
+
+  private final RunContext context;
+  private final ConsensusGroup group;
+  private final Cluster cluster;
+  private final ClientProcesses processes;
+  private final LivenessCheck liveness;
+  private final ProgressWait progress;
+  private long isolatedNodes;
+
+  ClientServiceCheck(
+      RunContext context, ConsensusGroup group, ClientProcesses processes, LivenessCheck liveness) {
+    this.context = context;
+    this.group = group;
+    this.processes = processes;
+    this.liveness = liveness;
+    cluster = group.getCluster();
+    progress = liveness.progress;
+  }
+
+  /** Requires the final write and reads; returns whether they succeeded. */
+  boolean requireService(long timeoutMicros) {
+    group.getValidator().recordPrecondition(Precondition.FINAL_CLIENT_READS);
+    return requireProgress(
+        progress.judgeAttempt(() -> tryService(timeoutMicros), timeoutMicros), 0, NO_SERVICE);
+  }
+
+  /** Requires the last requested voters, and a bare majority with each of them. */
+  void requireEveryVoter(long timeoutMicros) {
+    WaitResult change = progress.judgeAttempt(() -> tryVoterChange(timeoutMicros), timeoutMicros);
+    if (!requireProgress(change, 0, "the voter change did not complete")) {
+      return;
+    }
+    long requestedVoters = processes.getOperator().getRequestedVoters();
+    long voters = requestedVoters == 0 ? group.getSavedVoters() : requestedVoters;
+    long unprovenVoters = voters;
+    while (unprovenVoters != 0 && Long.bitCount(voters) > 2) {
+      group.getValidator().recordPrecondition(Precondition.BARE_MAJORITY);
+      long minority = selectMinority(voters, unprovenVoters);
+      WaitResult result =
+          progress.judgeAttempt(() -> tryMajority(minority), context.getLivenessBoundMicros());
+      if (!requireProgress(
+          result, unprovenVoters & ~minority, "a connected majority served no client")) {
+        return;
+      }
+      unprovenVoters &= minority;
+    }
+  }
+
+  /** Prefers the leader and then the proven voters, and never holds all unproven ones. */
+  private long selectMinority(long voters, long unprovenVoters) {
+    long leader = group.resolveNodes(Nodes.LEADER) & voters;
+    long requiredVoter =
+        Long.lowestOneBit(unprovenVoters == leader ? leader : unprovenVoters & ~leader);
+    long minority = 0;
+    for (long candidates : List.of(leader, voters & ~unprovenVoters, voters)) {
+      for (int node : NodeSet.toArray(candidates & ~requiredVoter)) {
+        if (Long.bitCount(minority) < (Long.bitCount(voters) - 1) / 2) {
+          minority |= NodeSet.createSingleton(node);
+        }
+      }
+    }
+    return minority;
+  }
+
+  /**
+   * A voter may need the minority to catch up, and a delayed request may have changed the voters
+   * again. So the minority returns between the attempts, and the change is repeated.
+   */
+  private boolean tryMajority(long minority) {
+    long timeoutMicros = context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
+    long backlogMicros = progress.getBounds().getBacklogMicros();
+    for (int attempt = 0; attempt < QUORUM_ATTEMPT_COUNT; attempt++) {
+      progress.waitForUnblockedNodes();
+      isolatedNodes = minority;
+      cluster.getNetwork().isolateNodes(minority);
+      boolean served = tryService(timeoutMicros + backlogMicros);
+      cluster.getNetwork().healNodes(minority);
+      isolatedNodes = 0;
+      if (served || context.queue().isHalted()) {
+        return served;
+      }
+      progress.tryUntil(() -> false, () -> {}, timeoutMicros);
+      tryVoterChange(timeoutMicros);
+    }
+    return false;
+  }
+
+  private boolean tryService(long timeoutMicros) {
+    if (!tryCalls(
+        List.of((node, completion) -> processes.writeNewKey(node, 0, completion)), timeoutMicros)) {
+      return false;
+    }
+    return tryCalls(
+        processes.listWrittenKeys().stream()
+            .<Call>map(key -> (node, completion) -> processes.readKey(node, key, completion))
+            .toList(),
+        timeoutMicros);
+  }
+
+  private boolean tryVoterChange(long timeoutMicros) {
+    long voters = processes.getOperator().getRequestedVoters();
+    Call change =
+        (node, completion) -> processes.getOperator().changeVoters(node, voters, completion);
+    return voters == 0 || tryCalls(List.of(change), timeoutMicros);
+  }
+
+  /** Returns whether all {@code calls} succeed. The timeout starts again with each success. */
+  private boolean tryCalls(List<Call> calls, long timeoutMicros) {
+    Batch batch = new Batch(calls);
+    processes.clearLastFailure();
+    int previousCount;
+    do {
+      previousCount = batch.remainingCount;
+      progress.tryUntil(() -> batch.remainingCount == 0, batch::startCalls, timeoutMicros);
+    } while (batch.remainingCount > 0 && batch.remainingCount < previousCount);
+    batch.ended = true;
+    return batch.remainingCount == 0;
+  }
+
+  /** Blames a node that an I/O error may have stalled, or else one of {@code suspects}. */
+  private boolean requireProgress(WaitResult result, long suspects, String problem) {
+    String failure = processes.getLastFailure();
+    ClusterNode blocking = liveness.findBlockingNode();
+    liveness.reportStall(
+        new WaitResult(
+            result.status(),
+            result.detail() + (failure.isEmpty() ? "" : "; the last call threw " + failure),
+            result.windowStartMicros()),
+        suspects == 0 || (blocking != null && blocking.wasIoErrorInjected())
+            ? blocking
+            : cluster.getNode(Long.numberOfTrailingZeros(suspects)),
+        problem);
+    return result.isCompleted();
+  }
+
+  private interface Call extends BiConsumer<ClusterNode, Consumer<Boolean>> {}
+
+  /**
+   * Repeats each call until it succeeds: through the node of the last success, and after a failure
+   * or an election timeout through the next node. A late success still counts.
+   */
+  private final class Batch {
+    private final List<Call> calls;
+    private final boolean[] succeeded;
+    private final Deque<Integer> waitingIndexes = new ArrayDeque<>();
+    private int remainingCount;
+    private int activeCount;
+    private int nodeId;
+    private boolean ended;
+
+    Batch(List<Call> calls) {
+      this.calls = calls;
+      succeeded = new boolean[calls.size()];
+      remainingCount = calls.size();
+      for (int index = 0; index < calls.size(); index++) {
+        waitingIndexes.add(index);
+      }
+      nodeId = group.getLeader() == null ? 0 : group.getLeader().getId();
+    }
+
+    void startCalls() {
+      while (!ended && activeCount < CONCURRENT_CALL_COUNT && !waitingIndexes.isEmpty()) {
+        int index = waitingIndexes.remove();
+        if (!succeeded[index]) {
+          new Attempt(index).startCall();
+        }
+      }
+    }
+
+    private ClusterNode selectNode() {
+      while (!cluster.getNode(nodeId).wasStarted() || NodeSet.contains(isolatedNodes, nodeId)) {
+        nodeId = (nodeId + 1) % cluster.getNodes().size();
+      }
+      return cluster.getNode(nodeId);
+    }
+
+    /** One call, which stops being active at its reply or its timeout. */
+    private final class Attempt {
+      private final int index;
+      private final ClusterNode node = selectNode();
+      private boolean active = true;
+
+      Attempt(int index) {
+        this.index = index;
+      }
+
+      void startCall() {
+        activeCount++;
+        context.queue().scheduleAfter(context.getElectionTimeouts(1), () -> endCall(false));
+        calls.get(index).accept(node, this::endCall);
+      }
+
+      private void endCall(boolean success) {
+        if (active) {
+          active = false;
+          activeCount--;
+          waitingIndexes.add(index);
+          if (!success && nodeId == node.getId()) {
+            nodeId = (nodeId + 1) % cluster.getNodes().size();
+          }
+        }
+        if (success) {
+          remainingCount -= succeeded[index] ? 0 : 1;
+          succeeded[index] = true;
+          nodeId = node.getId();
+          startCalls();
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.crashpoint.simulator.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.fake.FakeServer;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ClientLevelTest {
+  private static final List<Class<?>> CLASSES = List.of(FakeServer.class, FakeServer.Client.class);
+  private static final LoadedTarget TARGET =
+      FakeRuns.loadAdapter(CLASSES, "threads=simulated\nsockets=simulated", List.of());
+  private static final String POWER_LOSS =
+      "[{write: 20}, {crash: {nodes: A, kind: power-loss, loss: all}}, {restart: A}]";
+
+  @Test
+  void durableServerPassesAndReplays() {
+    RunOutcome outcome = runScript(1, "none", POWER_LOSS, RunListener.NONE);
+
+    assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASS);
+    assertThat(runScript(1, "none", POWER_LOSS, RunListener.NONE).traceDigest())
+        .isEqualTo(outcome.traceDigest());
+  }
+
+  @Test
+  void finalReadsFindALostWrite() {
+    RunOutcome outcome = runScript(1, "no-sync", POWER_LOSS, RunListener.NONE);
+
+    assertThat(outcome.violation().cause()).isEqualTo("completed-write-missing");
+  }
+
+  @Test
+  void exceptionOfStartServerIsAFailedRestart() {
+    assertThat(runScript(1, "no-restart", POWER_LOSS, RunListener.NONE).violation().rule())
+        .isEqualTo(Rule.CANNOT_RESTART);
+  }
+
+  @Test
+  void unansweredFinalReadsAreAStallWithTheClientsException() {
+    assertThat(runScript(1, "no-reads", "[{write: 3}]", RunListener.NONE).violation().message())
+        .contains("the cluster served no client", "the last call threw java.io.EOFException");
+  }
+
+  @Test
+  void majorityThatDependsOnOneNodeStalls() {
+    assertThat(runScript(3, "none", "[{write: 3}]", RunListener.NONE).violation().message())
+        .contains("a connected majority served no client");
+  }
+
+  @Test
+  void isolationCutsOffOnlyOneClientProcess() {
+    Set<Integer> callingClients = new HashSet<>();
+    Set<Integer> servedClients = new HashSet<>();
+    RunListener listener =
+        new RunListener() {
+          private int step;
+
+          @Override
+          public void onStep(int stepIndex, long timeMicros) {
+            step = stepIndex;
+          }
+
+          @Override
+          public void onEvent(long micros, int node, int incarnation, long sequence, Event event) {
+            if (step == 2 && event instanceof Event.OperationStarted) {
+              callingClients.add(node);
+            } else if (step == 2
+                && event instanceof Event.OperationEnded response
+                && response.result() == Event.OperationResult.SUCCEEDED) {
+              servedClients.add(node);
+            }
+          }
+        };
+
+    runScript(1, "none", "[{isolate: A}, {wait: 100ms}, {write: 20}]", listener);
+
+    assertThat(callingClients).containsOnly(24, 25);
+    assertThat(servedClients).containsOnly(25);
+  }
+
+  @Test
+  void refusesClientsWithoutSimulatedSockets() {
+    assertThatThrownBy(() -> FakeRuns.loadAdapter(CLASSES, "threads=simulated", List.of()))
+        .hasMessageContaining("must say threads=simulated and sockets=simulated");
+  }
+
+  private static RunOutcome runScript(
+      int voterCount, String bug, String steps, RunListener listener) {
+    String yaml =
+        """
+        cluster: {voters: %s, spares: 1}
+        clock: {election_timeout: 200ms, heartbeat_interval: 50ms}
+        library: {bug: %s}
+        steps: %s
+        """
+            .formatted(voterCount, bug, steps);
+    ScenarioFactory factory =
+        new ScenarioFactory(ConfigReader.parse("test.yaml", yaml), TARGET.getTarget(), "0");
+    return Simulation.runScenario(
+        TARGET, factory.createScenario(Schedule.createFresh(0, 1)), listener);
+  }
+}

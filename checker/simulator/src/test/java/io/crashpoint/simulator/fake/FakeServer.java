@@ -1,0 +1,119 @@
+package io.crashpoint.simulator.fake;
+
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.ProcessEnvironment;
+import io.crashpoint.target.client.TargetClient;
+import io.crashpoint.target.server.ServerTarget;
+import io.crashpoint.trace.Configuration;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A key-value server whose node A holds all data. Other nodes forward their requests to it. */
+public final class FakeServer implements ServerTarget {
+  private static final int PORT = 7000;
+
+  @Override
+  public SortedMap<String, List<String>> getSettingChoices() {
+    return new TreeMap<>(Map.of("bug", List.of("none")));
+  }
+
+  @Override
+  public Set<Capability> getCapabilities() {
+    return Set.of(Capability.SINGLE_VOTER);
+  }
+
+  @Override
+  public void formatNode(NodeEnvironment environment, Configuration voters) throws IOException {
+    Files.createFile(environment.getDataDirectory().resolve("log"));
+  }
+
+  @Override
+  public AutoCloseable startServer(NodeEnvironment environment) throws IOException {
+    String bug = environment.getSettings().getLibrarySetting("bug");
+    Path log = environment.getDataDirectory().resolve("log");
+    if (bug.equals("no-restart") && Files.size(log) > 0) {
+      throw new IOException("the log is not empty");
+    }
+    ServerSocket listener = new ServerSocket();
+    listener.setReuseAddress(true);
+    listener.bind(new InetSocketAddress(PORT));
+    new Thread(
+            () -> {
+              while (true) {
+                try (Socket socket = listener.accept()) {
+                  socket.setSoTimeout(100);
+                  String request = new DataInputStream(socket.getInputStream()).readUTF();
+                  String response =
+                      environment.getNodeId() == 0
+                          ? applyRequest(log, request, bug)
+                          : sendRequest(0, request);
+                  new DataOutputStream(socket.getOutputStream()).writeUTF(response);
+                } catch (IOException exception) {
+                  environment.writeLog(exception + "\n");
+                }
+              }
+            })
+        .start();
+    return listener;
+  }
+
+  /** A request is a key to read, or "KEY VALUE;". A crash may leave a part of a record. */
+  private static String applyRequest(Path log, String request, String bug) throws IOException {
+    if (request.endsWith(";")) {
+      Files.writeString(
+          log,
+          "\n" + request,
+          StandardOpenOption.APPEND,
+          bug.equals("no-sync") ? StandardOpenOption.WRITE : StandardOpenOption.SYNC);
+      return "";
+    }
+    if (bug.equals("no-reads")) {
+      throw new IOException("reads are off");
+    }
+    return Files.readAllLines(log).stream()
+        .filter(line -> line.startsWith(request + " ") && line.endsWith(";"))
+        .map(line -> line.substring(request.length() + 1, line.length() - 1))
+        .reduce("", (older, newer) -> newer);
+  }
+
+  static String sendRequest(int node, String request) throws IOException {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(ProcessEnvironment.getHostName(node), PORT), 500);
+      socket.setSoTimeout(500);
+      new DataOutputStream(socket.getOutputStream()).writeUTF(request);
+      return new DataInputStream(socket.getInputStream()).readUTF();
+    }
+  }
+
+  @Override
+  public TargetClient openClient(ProcessEnvironment environment, int node) {
+    return new Client(node);
+  }
+
+  /** Opens a connection for each call. */
+  public record Client(int node) implements TargetClient {
+    @Override
+    public String readKey(String key) throws IOException {
+      String value = sendRequest(node, key);
+      return value.isEmpty() ? null : value;
+    }
+
+    @Override
+    public void writeKey(String key, String value) throws IOException {
+      sendRequest(node, key + " " + value + ";");
+    }
+  }
+}
