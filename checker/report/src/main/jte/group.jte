@@ -6,7 +6,7 @@
 <div class="group">
   @if(group.findings().size() != 1)
     <div>
-      @if(report.earlierFindings() != null)<span class="badge ${formatName(group.status())}">${group.status().getLabel()}</span>@endif
+      @if(report.hasStatuses())<span class="badge ${formatName(group.status())}">${group.status().getLabel()}</span>@endif
       @if(report.isMuted(group))<span class="badge muted">muted</span>@endif
       <b>@if(group.findings().isEmpty())${group.getTitle()}@else${group.findings().size()} findings that probably have one bug@endif</b>
     </div>
@@ -15,12 +15,12 @@
     !{EarlierFinding rerun = report.findEarlier(finding).orElse(null);}
     <div class="entry" id="${finding.getId()}">
       @template.severity(finding.getRule().getSeverity())
-      @if(report.earlierFindings() != null)<span class="badge ${formatName(report.getStatus(finding))}">${report.getStatus(finding).getLabel()}</span>@endif
+      @if(report.hasStatuses())<span class="badge ${formatName(report.getStatus(finding))}">${report.getStatus(finding).getLabel()}</span>@endif
       @if(report.isMuted(finding))<span class="badge muted">muted</span>@endif
       <a href="findings/${finding.getPageName()}">${finding.finding().cause().title()}</a>
       <div class="note"><code>${finding.getId()}</code> · ${formatCount(finding.getRunCount(), "run")} of
         <span class="profiles">${String.join(", ", finding.finding().group().profiles())}</span>
-        @if(rerun != null) · rerun: ${rerun.detail()}@endif
+        @if(report.gate() != null) · ${report.describeOrigin(finding).get()}@elseif(rerun != null) · rerun: ${rerun.detail()}@endif
         @if(!report.describeMute(finding).isEmpty()) · ${report.describeMute(finding)}@endif</div>
     </div>
   @endfor

@@ -17,10 +17,11 @@
   <p class="context">Crashpoint · ${report.time().toString().substring(0, 16).replace('T', ' ')} UTC</p>
   <h1><span id="verdict">${verdict}</span>
     <span class="headline">${report.formatHeadline()}</span></h1>
-  @if(report.hasMutedFinding())<p id="mute-warning">${CampaignReport.MUTE_WARNING} <a href="#mutes">Mutes</a></p>@endif
+  @if(report.findWarning().isPresent())<p id="warning">${report.findWarning().get()}</p>@endif
   <dl class="facts" id="inputs">
     <dt>library</dt><dd><b>${report.campaign().target()}</b>: ${String.join(", ", report.provenance().libraryJarNames())}
       <span class="note">build <code>${report.campaign().buildId()}</code>${report.provenance().describeEmulation()}</span></dd>
+    @if(report.gate() != null)<dt>against</dt><dd>build <code>${report.gate().oldBuildId()}</code></dd>@endif
     <dt>configuration</dt><dd>${java.util.Objects.toString(report.commands().configFile(), "the default campaign")},
       seed ${report.campaign().config().getLong(Option.SEED)}</dd>
     <dt>baseline</dt><dd>${java.util.Objects.toString(report.provenance().baselineDirectory(), "none")}</dd>

@@ -65,9 +65,9 @@ th { overflow-wrap: normal; }
 .badge { font-weight: 600; white-space: nowrap; }
 .badge:is(.ok, .fixed, .correct) { background: var(--green-tint); color: var(--green); }
 .badge:is(.error, .incorrect, .inconsistency) { background: var(--red-tint); color: var(--red); }
-.badge:is(.incomplete, .inconclusive, .not-reproduced, .unsafe-protocol, .unavailability) { background: var(--amber-tint); color: var(--amber); }
+.badge:is(.incomplete, .inconclusive, .undecided, .not-reproduced, .unsafe-protocol, .unavailability) { background: var(--amber-tint); color: var(--amber); }
 .badge.data-loss { background: var(--red); color: var(--card); }
-.badge.new { background: var(--blue); color: var(--card); }
+.badge:is(.new, .introduced) { background: var(--blue); color: var(--card); }
 .answers td:nth-child(n + 3) { width: 38%; }
 .incorrect-value { color: var(--red); font-weight: 600; }
 summary { cursor: pointer; }

@@ -84,7 +84,7 @@ test("a campaign with only muted findings says so, and lists its groups and mute
   const { page, directory } = await openReport("muted", 4, [config, "--library", library]);
 
   assert.match(await page.innerText("h1"), /known-violations\s+about 1 bug \(\d findings\)/i);
-  assert.match(await page.innerText("#mute-warning"), /another bug can share/);
+  assert.match(await page.innerText("#warning"), /another bug can share/);
   assert.equal(await page.locator("#index .group").count(), 1);
   for (const { id, title, severity } of JSON.parse(fs.readFileSync(path.join(directory, "summary.json"), "utf8")).findings) {
     assert.equal(await page.textContent(`#${id} a`), title);

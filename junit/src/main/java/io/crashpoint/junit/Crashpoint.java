@@ -4,6 +4,7 @@ import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
 import io.crashpoint.campaign.finding.FindingRerun;
+import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.campaign.local.LocalCampaign;
@@ -18,6 +19,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.evidence.StoredText;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -71,7 +73,8 @@ public final class Crashpoint implements AutoCloseable {
     if (runCount < 1) {
       throw new IllegalArgumentException("runCount is " + runCount + "; expected at least 1");
     }
-    return checkCampaign(ConfigReader.createDefault().withOption(Option.RUNS, runCount), null);
+    return checkCampaign(
+        ConfigReader.createDefault().withOption(Option.RUNS, runCount), null, null);
   }
 
   /**
@@ -82,10 +85,27 @@ public final class Crashpoint implements AutoCloseable {
    * @return the totals of the campaign's own runs
    */
   public CampaignTotals checkCampaign(Path configFile) throws IOException, InterruptedException {
-    return checkCampaign(ConfigReader.read(configFile), configFile);
+    return checkCampaign(ConfigReader.read(configFile), configFile, null);
   }
 
-  private CampaignTotals checkCampaign(CampaignConfig config, @Nullable Path configFile)
+  /**
+   * Runs the whole campaign in {@code configFile} as {@code crashpoint check --against} does. Only
+   * an introduced finding is a violation. If every finding is pre-existing, the test is aborted,
+   * which JUnit reports as skipped.
+   *
+   * @param oldBuild the jars or directories of jars of the old library, or one target directory
+   * @return the totals of the campaign's own runs
+   */
+  public CampaignTotals checkAgainst(Path configFile, Path... oldBuild)
+      throws IOException, InterruptedException {
+    return checkCampaign(
+        ConfigReader.read(configFile),
+        configFile,
+        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)));
+  }
+
+  private CampaignTotals checkCampaign(
+      CampaignConfig config, @Nullable Path configFile, @Nullable TargetBundle oldBundle)
       throws IOException, InterruptedException {
     CampaignRequest request =
         new CampaignRequest(
@@ -97,8 +117,11 @@ public final class Crashpoint implements AutoCloseable {
             outputDirectory,
             LocalCampaign.chooseThreadCount(config),
             /* timeLimit= */ null,
-            /* failFast= */ true);
+            /* failFast= */ oldBundle == null);
     CampaignInputs inputs = InputReader.readInputs(build, request);
+    if (oldBundle != null) {
+      inputs = InputReader.addGate(build, inputs, oldBundle);
+    }
     LocalCampaign.checkHeap(inputs);
     inputs = InputReader.runTrials(build, inputs, /* baselineDirectory= */ null);
     CampaignReport report =
@@ -113,7 +136,7 @@ public final class Crashpoint implements AutoCloseable {
       }
     }
     for (ReportedFinding reported : report.findings()) {
-      if (!report.isMuted(reported)) {
+      if (report.isBlocking(reported)) {
         throw new ViolationError(reported.finding().violation(), reported.file());
       }
     }

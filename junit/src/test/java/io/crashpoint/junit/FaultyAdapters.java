@@ -54,6 +54,20 @@ public final class FaultyAdapters {
                       : method.invoke(environment, arguments)));
     }
 
+    static RecoveredState replaceVote(RecoveredState state, int votedFor) {
+      return new RecoveredState(
+          state.term(),
+          votedFor,
+          state.snapshot(),
+          state.logStartIndex(),
+          state.entries(),
+          state.lastIndex(),
+          state.lastTerm(),
+          state.commitIndex(),
+          state.configuration(),
+          state.state());
+    }
+
     private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
       return type.cast(
           Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
@@ -125,17 +139,14 @@ public final class FaultyAdapters {
 
     @Override
     RecoveredState alterState(RecoveredState state) {
-      return new RecoveredState(
-          state.term(),
-          voted ? state.votedFor() : NodeSet.NO_NODE,
-          state.snapshot(),
-          state.logStartIndex(),
-          state.entries(),
-          state.lastIndex(),
-          state.lastTerm(),
-          state.commitIndex(),
-          state.configuration(),
-          state.state());
+      return replaceVote(state, voted ? state.votedFor() : NodeSet.NO_NODE);
+    }
+  }
+
+  public static final class LostVote extends Base {
+    @Override
+    RecoveredState alterState(RecoveredState state) {
+      return replaceVote(state, NodeSet.NO_NODE);
     }
   }
 }

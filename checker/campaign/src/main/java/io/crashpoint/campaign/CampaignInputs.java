@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.crashpoint.campaign.finding.Baseline;
 import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.Provenance;
@@ -20,6 +21,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param config with the baseline's corpus
  * @param includes further campaigns, by the name that the configuration gives them
  * @param baseline null without a baseline directory and saved findings
+ * @param gate null unless the findings are compared with an old build
  * @param exemptSituations those that the target's declarations rule out
  * @param timeLimitNanos bounds the campaign's own search, unless it is {@link #NO_TIME_LIMIT}
  * @param startTimeMillis decides which mutes have expired
@@ -39,6 +42,7 @@ public record CampaignInputs(
     @Nullable Canary canary,
     Map<String, CampaignConfig> includes,
     @Nullable Baseline baseline,
+    @Nullable Gate gate,
     List<Situation> exemptSituations,
     boolean failFast,
     long timeLimitNanos,
@@ -57,6 +61,14 @@ public record CampaignInputs(
     return baseline == null ? List.of() : baseline.findings();
   }
 
+  /** Returns the methods whose change may have caused the finding {@code findingId}. */
+  public Set<String> listSuspectedChanges(String findingId) {
+    if (gate != null) {
+      return gate.changedMethods();
+    }
+    return baseline == null ? Set.of() : baseline.listSuspectedChanges(findingId);
+  }
+
   public boolean isMuted(RunFinding finding) {
     return config.policy().isMuted(finding.id(), finding.signature(), getStartDate());
   }
@@ -71,19 +83,28 @@ public record CampaignInputs(
   }
 
   public CampaignInputs withCanary(@Nullable Canary otherCanary) {
-    return replaceFields(config, otherCanary);
+    return replaceFields(config, otherCanary, baseline, gate);
+  }
+
+  public CampaignInputs withGate(Gate otherGate, @Nullable Baseline otherBaseline) {
+    return replaceFields(config, canary, otherBaseline, otherGate);
   }
 
   CampaignInputs withConfig(CampaignConfig otherConfig) {
-    return replaceFields(otherConfig, canary);
+    return replaceFields(otherConfig, canary, baseline, gate);
   }
 
-  private CampaignInputs replaceFields(CampaignConfig otherConfig, @Nullable Canary otherCanary) {
+  private CampaignInputs replaceFields(
+      CampaignConfig otherConfig,
+      @Nullable Canary otherCanary,
+      @Nullable Baseline otherBaseline,
+      @Nullable Gate otherGate) {
     return new CampaignInputs(
         otherConfig,
         otherCanary,
         includes,
-        baseline,
+        otherBaseline,
+        otherGate,
         exemptSituations,
         failFast,
         timeLimitNanos,
@@ -103,6 +124,7 @@ public record CampaignInputs(
     }
     hash.putLong(timeLimitNanos).putString(commands.systemProperties().toString());
     hash.putByteArray(canary == null ? new byte[0] : Files.readAllBytes(canary.source()));
+    hash.putString(gate == null ? "" : gate.oldBuildId() + gate.knownIds());
     config.policy().mutes().forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));
     for (int index = 0; index <= includes.size(); index++) {
       CampaignConfig searched = getSearchConfig(index);

@@ -1,14 +1,17 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.finding.Baseline;
 import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.report.Provenance;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.coverage.LibraryLines;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -22,6 +25,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link CampaignInputs} of a request. */
@@ -92,6 +97,7 @@ public final class InputReader {
         baseline == null && policy.savedFindings().isEmpty()
             ? null
             : Baseline.readBaseline(build.bundle(), baseline, saved),
+        /* gate= */ null,
         UnsupportedSituations.listSituations(
             build.target().getTarget().getProtocolProfile(),
             build.target().getTarget().getCapabilities()),
@@ -114,6 +120,29 @@ public final class InputReader {
   }
 
   /**
+   * Returns {@code inputs} for a gate against {@code oldBundle}. It reruns no finding that the
+   * baseline has recorded on that build, since such a finding could only be pre-existing.
+   *
+   * @throws IllegalArgumentException if {@code oldBundle} does not load
+   */
+  public static CampaignInputs addGate(Build build, CampaignInputs inputs, TargetBundle oldBundle)
+      throws IOException {
+    String oldBuildId;
+    try (Build oldBuild = Build.loadBuild(oldBundle)) {
+      oldBuildId = oldBuild.id();
+    }
+    Baseline baseline = inputs.baseline();
+    SortedSet<String> knownIds =
+        baseline == null ? new TreeSet<>() : baseline.listIdsOfBuild(oldBuildId);
+    SortedSet<String> changedMethods =
+        ChangedCode.listChangedMethods(
+            build.bundle(), LibraryLines.hashLines(oldBundle.libraryJars()));
+    return inputs.withGate(
+        new Gate(oldBundle, oldBuildId, knownIds, changedMethods),
+        baseline == null ? null : baseline.withoutFindings(knownIds));
+  }
+
+  /**
    * Makes the runs that precede a campaign, and returns {@code inputs} with the corpus of {@code
    * baselineDirectory}, unless that is null.
    *
@@ -127,6 +156,11 @@ public final class InputReader {
       LibrarySettingTrial.checkValues(inputs.getSearchConfig(index), build.target());
     }
     CampaignConfig config = inputs.config();
+    Gate gate = inputs.gate();
+    if (gate != null) {
+      return inputs.withConfig(
+          CorpusFile.addGateCorpus(config, baselineDirectory, build, gate.oldBundle()));
+    }
     return baselineDirectory == null
         ? inputs
         : inputs.withConfig(

@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *     compare with
  * @param time when the report was made, which decides whether a mute has expired
  * @param uncoveredSites null while the campaign runs, or if it stopped at its first finding
+ * @param gate null unless the findings were compared with an old build. Mutes then have no effect
  */
 public record CampaignReport(
     Campaign campaign,
@@ -44,9 +45,10 @@ public record CampaignReport(
     Usage usage,
     Instant time,
     @Nullable UncoveredSites uncoveredSites,
-    CheckCoverage checkCoverage) {
+    CheckCoverage checkCoverage,
+    @Nullable GateReport gate) {
   /** Accompanies every report with a muted finding. */
-  public static final String MUTE_WARNING =
+  private static final String MUTE_WARNING =
       "Muted runs count as violated, and another bug can share a muted signature. Only a build with the fix can pass.";
 
   private static final int SUGGESTED_MUTE_DAYS = 30;
@@ -66,7 +68,7 @@ public record CampaignReport(
    * is an error, not an alarm.
    */
   public Verdict getVerdict() {
-    if (findings.stream().anyMatch(finding -> !isMuted(finding))) {
+    if (findings.stream().anyMatch(this::isBlocking)) {
       return Verdict.VIOLATION;
     }
     if (hasUnconfirmedViolation()) {
@@ -77,7 +79,40 @@ public record CampaignReport(
             .map(Check::verdict)
             .max(Comparator.naturalOrder())
             .orElse(Verdict.INCONCLUSIVE);
-    return verdict == Verdict.PASS && !findings.isEmpty() ? Verdict.KNOWN_VIOLATIONS : verdict;
+    if (verdict != Verdict.PASS || findings.isEmpty()) {
+      return verdict;
+    }
+    return findings.stream().allMatch(this::isAccepted)
+        ? Verdict.KNOWN_VIOLATIONS
+        : Verdict.INCONCLUSIVE;
+  }
+
+  /** Returns whether {@code finding} makes the verdict a violation. */
+  public boolean isBlocking(ReportedFinding finding) {
+    return gate == null ? !isMuted(finding) : getStatus(finding) == FindingStatus.INTRODUCED;
+  }
+
+  /** Returns whether {@code finding} is muted or pre-existing. */
+  public boolean isAccepted(ReportedFinding finding) {
+    return gate == null ? isMuted(finding) : getStatus(finding) == FindingStatus.PRE_EXISTING;
+  }
+
+  /** Returns whether there is a baseline, a saved finding or an old build to compare with. */
+  public boolean hasStatuses() {
+    return earlierFindings != null || gate != null;
+  }
+
+  /** Returns the evidence for the status of {@code finding}, if the campaign is a gate. */
+  public Optional<String> describeOrigin(ReportedFinding finding) {
+    return Optional.ofNullable(gate).map(report -> report.getOrigin(finding.getId()).detail());
+  }
+
+  /** Returns the limit of the verdict, if a finding is muted or pre-existing. */
+  public Optional<String> findWarning() {
+    return findings.stream()
+        .filter(this::isAccepted)
+        .findAny()
+        .map(finding -> gate == null ? MUTE_WARNING : GateReport.WARNING);
   }
 
   private boolean hasUnconfirmedViolation() {
@@ -102,7 +137,8 @@ public record CampaignReport(
         usage,
         time,
         uncoveredSites,
-        checkCoverage);
+        checkCoverage,
+        gate);
   }
 
   public List<ReportedGroup> listGroups() {
@@ -117,7 +153,7 @@ public record CampaignReport(
     List<String> labels = new ArrayList<>();
     for (FindingStatus status : FindingStatus.values()) {
       long count = groups.stream().filter(group -> group.status() == status).count();
-      if (earlierFindings != null && count > 0) {
+      if (hasStatuses() && count > 0) {
         labels.add(count + " " + status.getLabel());
       }
     }
@@ -136,6 +172,9 @@ public record CampaignReport(
   }
 
   public FindingStatus getStatus(ReportedFinding finding) {
+    if (gate != null) {
+      return gate.getOrigin(finding.getId()).status();
+    }
     return findEarlier(finding).isPresent() ? FindingStatus.ONGOING : FindingStatus.NEW;
   }
 
@@ -171,11 +210,13 @@ public record CampaignReport(
   }
 
   public boolean isMuted(ReportedFinding finding) {
-    return campaign.config().policy().isMuted(finding.getId(), finding.getSignature(), getDate());
+    return gate == null
+        && campaign.config().policy().isMuted(finding.getId(), finding.getSignature(), getDate());
   }
 
   public boolean isMuted(EarlierFinding finding) {
-    return campaign.config().policy().isMuted(finding.id(), finding.signature(), getDate());
+    return gate == null
+        && campaign.config().policy().isMuted(finding.id(), finding.signature(), getDate());
   }
 
   /**
@@ -191,12 +232,12 @@ public record CampaignReport(
             .allMatch(this::isMuted);
   }
 
-  public boolean hasMutedFinding() {
-    return findings.stream().anyMatch(this::isMuted);
+  private List<Mute> listMutes() {
+    return gate == null ? campaign.config().policy().mutes() : List.of();
   }
 
   public List<MuteMatch> listMuteMatches() {
-    return campaign.config().policy().mutes().stream()
+    return listMutes().stream()
         .map(
             mute ->
                 new MuteMatch(
@@ -234,7 +275,7 @@ public record CampaignReport(
 
   /** Returns the date and reason of the finding's mute, expired or not; empty if it has none. */
   public String describeMute(ReportedFinding finding) {
-    return campaign.config().policy().mutes().stream()
+    return listMutes().stream()
         .filter(mute -> mute.matchesFinding(finding.getId(), finding.getSignature()))
         .max(Comparator.comparing(Mute::until))
         .map(

@@ -2,8 +2,14 @@ package io.crashpoint.report;
 
 import io.crashpoint.scenario.setting.ValueType;
 
-/** How a finding compares with the baseline and the saved findings. */
+/** How a finding compares with the baseline and the saved findings, or with an old build. */
 public enum FindingStatus {
+  /** It recurs on this build, and never on the old one. */
+  INTRODUCED,
+  /** No run of the old build shows it, but that may be chance. */
+  UNDECIDED,
+  /** A run of the old build shows it. */
+  PRE_EXISTING,
   /** Seen now, and not before. */
   NEW,
   /** Seen now and before. */
@@ -17,6 +23,6 @@ public enum FindingStatus {
   NOT_REPRODUCED;
 
   public String getLabel() {
-    return ValueType.formatName(this).replace('-', ' ');
+    return this == NOT_REPRODUCED ? "not reproduced" : ValueType.formatName(this);
   }
 }

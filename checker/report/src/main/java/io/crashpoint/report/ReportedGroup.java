@@ -41,7 +41,11 @@ public record ReportedGroup(
                   Objects.requireNonNullElse(absentByGroup.remove(finding.group()), List.of())));
       groups.add(new ReportedGroup(computeStatus(report, findings), findings, absent));
     }
-    groups.sort(Comparator.comparing(ReportedGroup::getSeverity));
+    // A gate's reader needs what the change has introduced before any old bug.
+    groups.sort(
+        Comparator.comparing(
+                (ReportedGroup group) -> report.gate() == null ? FindingStatus.NEW : group.status())
+            .thenComparing(ReportedGroup::getSeverity));
     absentByGroup
         .values()
         .forEach(
@@ -57,9 +61,7 @@ public record ReportedGroup(
   /** A group is a guess, so its known findings must not make a new bug look like a known one. */
   private static FindingStatus computeStatus(
       CampaignReport report, List<ReportedFinding> findings) {
-    return findings.stream().allMatch(finding -> report.findEarlier(finding).isPresent())
-        ? FindingStatus.ONGOING
-        : FindingStatus.NEW;
+    return Collections.min(findings.stream().map(report::getStatus).toList());
   }
 
   /** Returns the id of the first finding. */

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Formats summary.json and the lines of runs.ndjson. */
 public final class SummaryWriter {
@@ -66,6 +67,7 @@ public final class SummaryWriter {
             .put("search_cpu_seconds", report.usage().searchCpuSeconds())
             .put("run_cpu_seconds", totals.getRunCpuNanos() / 1e9)
             .put("elapsed_seconds", report.usage().elapsedSeconds());
+    Optional.ofNullable(report.gate()).ifPresent(gate -> summary.put("against", gate.oldBuildId()));
     summary
         .putObject("runs")
         .put("planned", report.getPlannedCount())
@@ -220,6 +222,7 @@ public final class SummaryWriter {
         .put("crash_count", finding.faultCount())
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
         .put("replay", reported.replayCommand());
+    report.describeOrigin(reported).ifPresent(detail -> object.put("comparison", detail));
     object.put("cause", finding.cause().summary()).put("repair", finding.cause().repair());
     ArrayNode locations = object.putArray("suspected_locations");
     for (CodeLocation location : reported.suspectedLocations()) {

@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -73,6 +74,41 @@ class VerdictPropertyTest {
       verdicts.add(expected);
     }
     assertThat(verdicts).hasSize(4);
+  }
+
+  @Test
+  void theWorstOriginDecidesAGateWhateverIsMuted() {
+    List<FindingStatus> origins =
+        List.of(FindingStatus.INTRODUCED, FindingStatus.UNDECIDED, FindingStatus.PRE_EXISTING);
+    Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    for (int seed = 0; seed < 500; seed++) {
+      SplittableRandom random = new SplittableRandom(seed);
+      List<String> violated = drawSubset(random, SIGNATURES, 60);
+      List<String> confirmed = drawSubset(random, violated, 90);
+      SortedMap<String, FindingOrigin> originsById = new TreeMap<>();
+      confirmed.forEach(
+          signature ->
+              originsById.put(
+                  Signatures.computeId(signature),
+                  new FindingOrigin(origins.get(random.nextInt(3)), "")));
+      List<FindingStatus> statuses =
+          originsById.values().stream().map(FindingOrigin::status).toList();
+      CampaignReport report =
+          createReport(
+              drawMutes(random, new HashSet<>()),
+              violated,
+              confirmed,
+              drawBaseline(random),
+              new GateReport("old", originsById));
+
+      Verdict expected = confirmed.isEmpty() ? Verdict.PASS : Verdict.KNOWN_VIOLATIONS;
+      expected = statuses.contains(FindingStatus.UNDECIDED) ? Verdict.INCONCLUSIVE : expected;
+      expected = confirmed.containsAll(violated) ? expected : Verdict.ERROR;
+      expected = statuses.contains(FindingStatus.INTRODUCED) ? Verdict.VIOLATION : expected;
+      assertThat(report.getVerdict()).as("seed %d", seed).isEqualTo(expected);
+      verdicts.add(expected);
+    }
+    assertThat(verdicts).hasSize(5);
   }
 
   @Test
@@ -204,6 +240,15 @@ class VerdictPropertyTest {
       List<String> violated,
       List<String> confirmed,
       @Nullable List<EarlierFinding> baseline) {
+    return createReport(mutes, violated, confirmed, baseline, null);
+  }
+
+  private static CampaignReport createReport(
+      String mutes,
+      List<String> violated,
+      List<String> confirmed,
+      @Nullable List<EarlierFinding> baseline,
+      @Nullable GateReport gate) {
     CampaignConfig config = ConfigReader.parse("test", "runs: 4\n" + mutes);
     CampaignTotals totals =
         new SearchTaskRunner(
@@ -221,7 +266,8 @@ class VerdictPropertyTest {
         new Usage(0, 0, 0, 0),
         TIME,
         null,
-        new CheckCoverage(List.of()));
+        new CheckCoverage(List.of()),
+        gate);
   }
 
   private static RunResult createResult(RunTask run, List<String> violated) {

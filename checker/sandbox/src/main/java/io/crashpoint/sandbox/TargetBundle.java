@@ -82,8 +82,12 @@ public record TargetBundle(
       rejectConflictingClasses("library", bundle.libraryJars);
       return bundle;
     }
-    return bundle.withLibraryJars(
-        libraryOverrides.stream().flatMap(path -> expandDirectory(path).stream()).toList());
+    return bundle.withLibraryPaths(libraryOverrides);
+  }
+
+  /** Like {@link #withLibraryJars}, but a directory among {@code paths} stands for its jars. */
+  public TargetBundle withLibraryPaths(List<Path> paths) {
+    return withLibraryJars(paths.stream().flatMap(path -> expandDirectory(path).stream()).toList());
   }
 
   /** Returns the library beside the adapter, which {@link #libraryJars} may override. */

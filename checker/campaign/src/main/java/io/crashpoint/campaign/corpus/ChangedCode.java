@@ -22,14 +22,16 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Favours the library's lines that changed since the baseline. Some of the baseline's scenarios run
- * on a copy of the library that counts the executions of those lines; the scenarios that execute
- * them most are then repeated with other timings.
+ * Favours the library's lines that changed since an earlier build. Some sample scenarios run on a
+ * copy of the library that counts the executions of those lines; the scenarios that execute them
+ * most are then repeated with other timings.
  *
  * <p>The copy has a class loader of its own and its runs are sequential, so the choice depends only
  * on the campaign's inputs, even if the library has static caches.
@@ -61,16 +63,15 @@ public final class ChangedCode {
         .collect(Collectors.joining("\n", HEADER + "\n", "\n"));
   }
 
-  /** Returns "Class.method" of each method with a line that the baseline's build did not have. */
-  public static Set<String> listChangedMethods(TargetBundle bundle, Path baselineDirectory)
+  /** Returns "Class.method" of each method with a line that is not among {@code knownHashes}. */
+  public static SortedSet<String> listChangedMethods(TargetBundle bundle, Set<Long> knownHashes)
       throws IOException {
-    Path file = baselineDirectory.resolve(FILE_NAME);
-    if (!Files.isRegularFile(file)) {
-      return Set.of();
+    if (knownHashes.isEmpty()) {
+      return new TreeSet<>();
     }
-    return LibraryLines.listChangedMethods(bundle.libraryJars(), readHashes(file)).stream()
+    return LibraryLines.listChangedMethods(bundle.libraryJars(), knownHashes).stream()
         .map(method -> CodeLocation.convertFrame(method).formatTopLevelMethod())
-        .collect(Collectors.toSet());
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
@@ -78,18 +79,14 @@ public final class ChangedCode {
    * lines most.
    */
   static List<Schedule> chooseVariants(
-      TargetBundle bundle,
-      Path baselineDirectory,
-      ScenarioFactory factory,
-      List<Schedule> schedules)
+      TargetBundle bundle, Set<Long> knownHashes, ScenarioFactory factory, List<Schedule> schedules)
       throws IOException {
-    Path file = baselineDirectory.resolve(FILE_NAME);
-    if (schedules.isEmpty() || !Files.isRegularFile(file)) {
+    if (schedules.isEmpty() || knownHashes.isEmpty()) {
       return List.of();
     }
     Path jar = Files.createTempFile("crashpoint-changed-classes", ".jar");
     try {
-      if (!LibraryLines.writeChangedClasses(bundle.libraryJars(), readHashes(file), jar)) {
+      if (!LibraryLines.writeChangedClasses(bundle.libraryJars(), knownHashes, jar)) {
         return List.of();
       }
       // The first jar that has a class provides it.
@@ -109,7 +106,12 @@ public final class ChangedCode {
     }
   }
 
-  private static Set<Long> readHashes(Path file) throws IOException {
+  /** Returns the line hashes in {@code baselineDirectory}; none if its campaign wrote none. */
+  public static Set<Long> readHashes(Path baselineDirectory) throws IOException {
+    Path file = baselineDirectory.resolve(FILE_NAME);
+    if (!Files.isRegularFile(file)) {
+      return Set.of();
+    }
     try (Stream<String> lines = Files.lines(file, StandardCharsets.ISO_8859_1)) {
       return lines
           .filter(HASH.asMatchPredicate())

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,22 @@ public record Baseline(List<FindingFile> findings, SortedSet<String> changedMeth
         Stream.concat(
                 FindingFile.readBaseline(directory, bundle.name()).stream(), savedFindings.stream())
             .toList(),
-        new TreeSet<>(ChangedCode.listChangedMethods(bundle, directory)));
+        ChangedCode.listChangedMethods(bundle, ChangedCode.readHashes(directory)));
+  }
+
+  /** Returns the ids of the baseline's findings that were recorded on the build {@code buildId}. */
+  public SortedSet<String> listIdsOfBuild(String buildId) {
+    return findings.stream()
+        .filter(file -> !file.saved() && buildId.equals(file.parseConfig().finding().get("build")))
+        .map(FindingFile::id)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns this baseline without its findings with {@code ids}. It keeps all saved findings. */
+  public Baseline withoutFindings(Set<String> ids) {
+    return new Baseline(
+        findings.stream().filter(file -> file.saved() || !ids.contains(file.id())).toList(),
+        changedMethods);
   }
 
   /** Returns {@link #changedMethods}, unless {@code findingId} is older than those changes. */

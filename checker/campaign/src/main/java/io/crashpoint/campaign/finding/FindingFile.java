@@ -89,6 +89,12 @@ public record FindingFile(String path, String id, String group, String text, boo
               + target
               + "'");
     }
+    if (summary.has("against")) {
+      throw new ConfigException(
+          "--baseline: "
+              + baseline
+              + " is the output of --against, which omits findings of its own baseline; use that of a night");
+    }
     Stream<JsonNode> carried =
         summary
             .path("earlier_findings")

@@ -1,9 +1,11 @@
 package io.crashpoint.campaign.finding;
 
+import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultKind;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * variant keeps the settings and the steps. It may have another seed, and has each fault at a call
  * of this build that resembles the recorded one.
  */
-final class ScenarioVariants {
+public final class ScenarioVariants {
   /** Calls that change the disk, on each side of the drawn one. */
   private static final int MAX_SHIFT = 8;
 
@@ -38,7 +40,7 @@ final class ScenarioVariants {
 
   private final int maxVariantCount;
   private final RecordedScenario recorded;
-  private final RandomStream random = new RandomStream(0, "variants", 0);
+  private final RandomStream random;
 
   private int variantCount;
   private int passedCount;
@@ -46,8 +48,25 @@ final class ScenarioVariants {
   private @Nullable String undecidedStall;
 
   ScenarioVariants(RecordedScenario recorded, int maxVariantCount) {
+    this(recorded, maxVariantCount, 0);
+  }
+
+  private ScenarioVariants(RecordedScenario recorded, int maxVariantCount, long streamIndex) {
     this.recorded = recorded;
     this.maxVariantCount = maxVariantCount;
+    random = new RandomStream(0, "variants", streamIndex);
+  }
+
+  /**
+   * Returns variant {@code number} of {@code finding}. On another build it has the same seed, and
+   * its faults are at the calls of that build.
+   */
+  public static Scenario drawScenario(Build build, CampaignConfig finding, long number) {
+    RecordedScenario recorded = new RecordedScenario(build, finding, "variant");
+    ScenarioVariants variants = new ScenarioVariants(recorded, 1, number + 1);
+    return recorded
+        .createScenario(runWatched(() -> variants.drawVariant(MAX_DRAW_COUNT)))
+        .withOptionalFaults(index -> true);
   }
 
   /** Runs variants until one satisfies {@code condition}, and returns whether one does. */

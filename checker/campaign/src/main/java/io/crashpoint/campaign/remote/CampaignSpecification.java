@@ -2,6 +2,7 @@ package io.crashpoint.campaign.remote;
 
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
+import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.output.FileManifest;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.task.ArtifactStore;
@@ -17,12 +18,12 @@ import java.util.function.UnaryOperator;
 /**
  * All that a worker needs to execute a campaign's tasks.
  *
- * @param bundle its jars, and that of the canary in {@code inputs}, have relative paths
+ * @param bundle its jars, and those in {@code inputs}, have relative paths
  * @param hashesByPath the artifact of each such path
  */
 record CampaignSpecification(
     TargetBundle bundle, CampaignInputs inputs, SortedMap<String, String> hashesByPath) {
-  /** Writes the jars of {@code bundle} and of the canary to {@code artifacts}. */
+  /** Writes the jars of {@code bundle} and of {@code inputs} to {@code artifacts}. */
   static CampaignSpecification uploadJars(
       TargetBundle bundle, CampaignInputs inputs, ArtifactStore artifacts) throws IOException {
     SortedMap<String, String> hashesByPath = new TreeMap<>();
@@ -71,11 +72,14 @@ record CampaignSpecification(
 
   private CampaignSpecification mapJars(UnaryOperator<Path> mapper) {
     Canary canary = inputs.canary();
-    return new CampaignSpecification(
-        bundle.mapJars(mapper),
+    CampaignInputs mapped =
         canary == null
             ? inputs
-            : inputs.withCanary(new Canary(canary.name(), mapper.apply(canary.source()))),
+            : inputs.withCanary(new Canary(canary.name(), mapper.apply(canary.source())));
+    Gate gate = inputs.gate();
+    return new CampaignSpecification(
+        bundle.mapJars(mapper),
+        gate == null ? mapped : mapped.withGate(gate.mapJars(mapper), inputs.baseline()),
         hashesByPath);
   }
 }

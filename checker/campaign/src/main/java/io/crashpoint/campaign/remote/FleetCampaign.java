@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -79,6 +80,7 @@ public final class FleetCampaign {
     Map<String, String> labels = new LinkedHashMap<>();
     labels.put("target", build.bundle().name());
     labels.put("build", build.id());
+    Optional.ofNullable(inputs.gate()).ifPresent(gate -> labels.put("against", gate.oldBuildId()));
     labels.put("jar", String.join(", ", inputs.provenance().libraryJarNames()));
     labels.put("configuration", Objects.toString(inputs.commands().configFile(), "built-in"));
     labels.put("seed", Long.toString(config.getLong(Option.SEED)));

@@ -115,6 +115,8 @@ public final class FleetTaskRunner implements TaskRunner {
       return searched.summary().totals().getCampaignDigest();
     } else if (output instanceof TaskOutput.Reran reran) {
       return reran.result().earlier().status().name().hashCode();
+    } else if (output instanceof TaskOutput.Compared compared) {
+      return compared.counts().hashCode();
     }
     return output instanceof TaskOutput.Repeated repeated ? repeated.differences().size() : 0;
   }
@@ -265,7 +267,7 @@ public final class FleetTaskRunner implements TaskRunner {
 
   private static Map<String, CampaignOutcome.Comparison> compareFindings(CampaignReport report) {
     Map<String, CampaignOutcome.Comparison> comparisons = new TreeMap<>();
-    if (report.earlierFindings() != null) {
+    if (report.hasStatuses()) {
       report
           .listAbsentFindings()
           .forEach(

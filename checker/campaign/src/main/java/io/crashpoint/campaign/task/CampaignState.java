@@ -4,6 +4,7 @@ import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.explorer.plan.RunSample;
 import io.crashpoint.explorer.plan.SearchPlan;
 import io.crashpoint.explorer.plan.SearchSummary;
+import io.crashpoint.explorer.plan.SearchTask;
 import io.crashpoint.report.Check;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class CampaignState {
   private final TriageState triage = new TriageState();
   private final TreeSet<String> differences = new TreeSet<>();
   private final CanarySearch canary = new CanarySearch();
+  private final GateState gate = new GateState();
   private int stage;
   private int startedStageCount;
   private int openCheckCount;
@@ -56,10 +58,7 @@ public final class CampaignState {
     List<NumberedTask> tasks = new ArrayList<>();
     CampaignTask task = numbered.task();
     if (task instanceof CampaignTask.Search search) {
-      SearchSummary summary =
-          output instanceof TaskOutput.Failed failed
-              ? failed.createSummary(search.task())
-              : ((TaskOutput.Searched) output).summary();
+      SearchSummary summary = getSummary(search.task(), output);
       int index = search.searchIndex();
       applyUpdate(
           inputs,
@@ -70,6 +69,14 @@ public final class CampaignState {
       rerunOutputs.put(rerun.findingIndex(), output);
     } else if (task instanceof CampaignTask.Shrink shrink) {
       tasks.addAll(triage.addShrinkOutput(numbered.id(), shrink.group().id(), output));
+      if (inputs.gate() != null && output instanceof TaskOutput.Shrunk shrunk) {
+        tasks.addAll(gate.addShrunkFinding(shrink, shrunk));
+      }
+    } else if (task instanceof CampaignTask.Compare compare) {
+      tasks.addAll(gate.addComparison(compare, output));
+    } else if (task instanceof CampaignTask.SearchOld search) {
+      tasks.addAll(
+          gate.addOldSummary(inputs, search.searchIndex(), getSummary(search.task(), output)));
     } else if (task instanceof CampaignTask.Confirm confirm) {
       triage.addConfirmOutput(confirm, output);
     } else if (task instanceof CampaignTask.CheckCanary) {
@@ -122,6 +129,9 @@ public final class CampaignState {
 
   /** Returns whether the search of {@code task} has ended early. */
   public boolean isObsolete(CampaignTask task) {
+    if (task instanceof CampaignTask.SearchOld search) {
+      return gate.hasSearchEnded(search.searchIndex());
+    }
     return task instanceof CampaignTask.Search search
         && searches.get(search.searchIndex()).isStopped();
   }
@@ -130,6 +140,7 @@ public final class CampaignState {
   public boolean isDone(CampaignInputs inputs) {
     return getMainSearch().isFinished()
         && triage.isIdle()
+        && gate.isIdle()
         && stage > RERUN_STAGE
         && (failedFast || (stage == getCheckStage(inputs) && openCheckCount == 0));
   }
@@ -165,6 +176,10 @@ public final class CampaignState {
     return triage;
   }
 
+  GateState getGate() {
+    return gate;
+  }
+
   List<String> listDifferences() {
     return List.copyOf(differences);
   }
@@ -175,6 +190,12 @@ public final class CampaignState {
 
   boolean hasFailedFast() {
     return failedFast;
+  }
+
+  private static SearchSummary getSummary(SearchTask task, TaskOutput output) {
+    return output instanceof TaskOutput.Failed failed
+        ? failed.createSummary(task)
+        : ((TaskOutput.Searched) output).summary();
   }
 
   private void addRepeatOutput(TaskOutput output) {
@@ -213,6 +234,9 @@ public final class CampaignState {
       if (!failedFast || stage == RERUN_STAGE) {
         startStages(inputs, stage + 1, tasks);
       }
+    }
+    if (inputs.gate() != null && stage == getCheckStage(inputs) && triage.isIdle()) {
+      tasks.addAll(gate.startOldSearches(inputs, searches));
     }
   }
 

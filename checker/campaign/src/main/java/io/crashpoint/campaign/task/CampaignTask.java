@@ -37,6 +37,13 @@ public sealed interface CampaignTask {
   /** Replays a shrunk finding in another JVM. */
   record Confirm(String findingId, ShrunkFinding finding) implements CampaignTask {}
 
+  /** Runs one batch of variants of the shrunk finding {@code fileText} on both builds. */
+  record Compare(Shrink source, String fileText, long traceDigest, int batchIndex)
+      implements CampaignTask {}
+
+  /** Some runs of {@link CampaignInputs#getSearchConfig} on the old build. */
+  record SearchOld(int searchIndex, SearchTask task) implements CampaignTask {}
+
   /** Repeats runs from their seeds, and compares the trace digests. */
   record Repeat(List<RunSample.Run> runs) implements CampaignTask {}
 

@@ -2,7 +2,6 @@ package io.crashpoint.campaign.task;
 
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
-import io.crashpoint.campaign.finding.Baseline;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ReplayJvmPool;
 import io.crashpoint.campaign.finding.ShrunkFinding;
@@ -31,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -46,6 +44,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
   private final Map<Integer, RunExecutor> executorsBySearch = new ConcurrentHashMap<>();
   private final Map<Integer, SearchTaskRunner> runnersBySearch = new ConcurrentHashMap<>();
   private @Nullable Build canaryBuild;
+  private @Nullable OldBuildExecutor oldBuildExecutor;
 
   /** The {@code output} of a task, and its lines for runs.ndjson. */
   public record Execution(TaskOutput output, List<String> runLines) {}
@@ -77,6 +76,9 @@ public final class CampaignTaskExecutor implements AutoCloseable {
       return new Execution(
           new TaskOutput.Searched(runSearch(search, context, overdue, runLines::add)), runLines);
     }
+    if (task instanceof CampaignTask.SearchOld search) {
+      return new Execution(searchOldBuild(search, context, overdue), List.of());
+    }
     try (RunStarts unused = new RunStarts(() -> context.startStep(""))) {
       return new Execution(runOtherTask(task, overdue), List.of());
     } catch (RuntimeException exception) {
@@ -90,7 +92,13 @@ public final class CampaignTaskExecutor implements AutoCloseable {
       return new TaskOutput.Reran(
           FindingRerun.rerunFinding(build, inputs.listEarlierFindings().get(rerun.findingIndex())));
     } else if (task instanceof CampaignTask.Shrink shrink) {
-      return new TaskOutput.Shrunk(shrinkGroup(shrink, overdue));
+      String oldEvidence =
+          inputs.gate() == null ? null : getOldBuildExecutor().findOldEvidence(shrink);
+      // Shrinking is most of the cost of a pre-existing finding, and the night does it anyway.
+      return new TaskOutput.Shrunk(
+          shrinkGroup(shrink, oldEvidence == null ? overdue : () -> true), oldEvidence);
+    } else if (task instanceof CampaignTask.Compare compare) {
+      return new TaskOutput.Compared(getOldBuildExecutor().compareFinding(compare));
     } else if (task instanceof CampaignTask.Confirm confirm) {
       return new TaskOutput.Confirmed(confirm.finding().confirmInFreshJvm(replayJvms));
     } else if (task instanceof CampaignTask.Repeat repeat) {
@@ -111,6 +119,25 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         createCanaryRunner().runTask(((CampaignTask.CheckCanary) task).task(), host));
   }
 
+  private synchronized OldBuildExecutor getOldBuildExecutor() {
+    if (oldBuildExecutor == null) {
+      oldBuildExecutor = new OldBuildExecutor(build, inputs, Objects.requireNonNull(inputs.gate()));
+    }
+    return oldBuildExecutor;
+  }
+
+  private TaskOutput searchOldBuild(
+      CampaignTask.SearchOld search, TaskContext context, BooleanSupplier overdue) {
+    SearchTaskRunner runner;
+    try {
+      runner = getOldBuildExecutor().getSearchRunner(search.searchIndex());
+    } catch (IllegalArgumentException unsuitableConfig) {
+      return new TaskOutput.Failed(String.valueOf(unsuitableConfig.getMessage()), "");
+    }
+    return new TaskOutput.Searched(
+        runner.runTask(search.task(), createHost(context, overdue, result -> {})));
+  }
+
   private synchronized SearchTaskRunner createCanaryRunner() {
     if (canaryBuild == null) {
       canaryBuild =
@@ -127,57 +154,62 @@ public final class CampaignTaskExecutor implements AutoCloseable {
       TaskContext context,
       BooleanSupplier overdue,
       Consumer<String> lineListener) {
+    SearchTaskRunner runner =
+        runnersBySearch.computeIfAbsent(
+            search.searchIndex(),
+            index -> new SearchTaskRunner(inputs.getSearchConfig(index), getExecutor(index)));
+    Consumer<RunResult> runListener =
+        search.isMainSearch()
+            ? result -> lineListener.accept(SummaryWriter.formatRun(result))
+            : result -> {};
+    return runner.runTask(search.task(), createHost(context, overdue, runListener));
+  }
+
+  private SearchTaskRunner.Host createHost(
+      TaskContext context, BooleanSupplier overdue, Consumer<RunResult> runListener) {
     Map<Long, RunResult> pendingErrors = new HashMap<>();
     for (FailedStep failed : context.listFailedSteps()) {
       RunStep run = RunStep.parseDescription(failed.description());
       pendingErrors.put(
           run.runId(), RunResult.createError(run.runId(), run.seed(), failed.message()));
     }
-    SearchTaskRunner.Host host =
-        new SearchTaskRunner.Host() {
-          @Override
-          public boolean isStopRequested() {
-            // An earlier attempt has made every run before a failed one, and none may be lost.
-            return !context.requestNextRun() && pendingErrors.isEmpty();
-          }
+    return new SearchTaskRunner.Host() {
+      @Override
+      public boolean isStopRequested() {
+        // An earlier attempt has made every run before a failed one, and none may be lost.
+        return !context.requestNextRun() && pendingErrors.isEmpty();
+      }
 
-          @Override
-          public @Nullable RunResult findKnownError(long runId) {
-            return pendingErrors.remove(runId);
-          }
+      @Override
+      public @Nullable RunResult findKnownError(long runId) {
+        return pendingErrors.remove(runId);
+      }
 
-          @Override
-          public boolean isOverdue() {
-            return overdue.getAsBoolean();
-          }
+      @Override
+      public boolean isOverdue() {
+        return overdue.getAsBoolean();
+      }
 
-          @Override
-          public boolean isFinal(RunFinding finding) {
-            return inputs.isFinal(finding);
-          }
+      @Override
+      public boolean isFinal(RunFinding finding) {
+        return inputs.isFinal(finding);
+      }
 
-          @Override
-          public void onSeedChanged(long runId, String seed) {
-            context.startStep(new RunStep(runId, seed).formatDescription());
-          }
+      @Override
+      public void onSeedChanged(long runId, String seed) {
+        context.startStep(new RunStep(runId, seed).formatDescription());
+      }
 
-          @Override
-          public void onProgress() {
-            context.reportProgress();
-          }
+      @Override
+      public void onProgress() {
+        context.reportProgress();
+      }
 
-          @Override
-          public void onRunListed(RunResult result) {
-            if (search.isMainSearch()) {
-              lineListener.accept(SummaryWriter.formatRun(result));
-            }
-          }
-        };
-    SearchTaskRunner runner =
-        runnersBySearch.computeIfAbsent(
-            search.searchIndex(),
-            index -> new SearchTaskRunner(inputs.getSearchConfig(index), getExecutor(index)));
-    return runner.runTask(search.task(), host);
+      @Override
+      public void onRunListed(RunResult result) {
+        runListener.accept(result);
+      }
+    };
   }
 
   private RunExecutor getExecutor(int searchIndex) {
@@ -188,13 +220,12 @@ public final class CampaignTaskExecutor implements AutoCloseable {
   }
 
   private ShrunkFinding shrinkGroup(CampaignTask.Shrink task, BooleanSupplier overdue) {
-    Baseline baseline = inputs.baseline();
     return ShrunkFinding.shrinkGroup(
         build,
         task.findConfig(build, inputs),
         !task.fromRerun() && task.sourceIndex() == 0,
         task.group(),
-        baseline == null ? Set.of() : baseline.listSuspectedChanges(task.group().id()),
+        inputs.listSuspectedChanges(task.group().id()),
         inputs
             .provenance()
             .formatPortableCommand(inputs.findingsDirectory().resolve(task.group().id() + ".yaml")),
@@ -217,6 +248,9 @@ public final class CampaignTaskExecutor implements AutoCloseable {
     replayJvms.close();
     if (canaryBuild != null) {
       canaryBuild.close();
+    }
+    if (oldBuildExecutor != null) {
+      oldBuildExecutor.close();
     }
   }
 }

@@ -3,6 +3,7 @@ package io.crashpoint.campaign.task;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.finding.RecordingCheck;
 import io.crashpoint.campaign.finding.ShrunkFinding;
+import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
@@ -14,6 +15,7 @@ import io.crashpoint.report.CheckCoverage;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Formats;
+import io.crashpoint.report.GateReport;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
@@ -31,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link CampaignState} into its progress, or its report. */
@@ -64,7 +67,7 @@ public final class StateReports {
         confirmed == null ? group.violation().message() : confirmed.message(),
         confirmed == null ? group.example().seed() : confirmed.seed(),
         group.runCount(),
-        inputs.isMuted(group.example()),
+        inputs.gate() == null && inputs.isMuted(group.example()),
         confirmed != null);
   }
 
@@ -93,6 +96,19 @@ public final class StateReports {
     checkDeterminism(state).ifPresent(checks::add);
     Optional.ofNullable(state.getCanaryCheck()).ifPresent(checks::add);
     List<ReportedFinding> findings = collectFindings(build, inputs, state, checks);
+    Gate gate = inputs.gate();
+    GateReport gateReport = null;
+    if (gate != null) {
+      gateReport =
+          state
+              .getGate()
+              .createReport(
+                  gate,
+                  state.listObservedFindings().stream()
+                      .map(found -> found.group().id())
+                      .collect(Collectors.toSet()));
+      checks.add(gateReport.createCheck());
+    }
     UncoveredSites uncoveredSites =
         state.hasFailedFast()
             ? null
@@ -111,7 +127,8 @@ public final class StateReports {
         usage.get(),
         Instant.ofEpochMilli(inputs.startTimeMillis()),
         uncoveredSites,
-        checkCoverage);
+        checkCoverage,
+        gateReport);
   }
 
   private static List<EarlierFinding> collectReruns(

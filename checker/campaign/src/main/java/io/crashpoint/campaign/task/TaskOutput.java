@@ -3,9 +3,11 @@ package io.crashpoint.campaign.task;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ShrunkFinding;
+import io.crashpoint.campaign.gate.PairCounts;
 import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.explorer.plan.SearchTask;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link CampaignTask} returns. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -16,8 +18,11 @@ public sealed interface TaskOutput {
   /** The output of a rerun. */
   record Reran(FindingRerun.Result result) implements TaskOutput {}
 
-  /** The output of shrinking. */
-  record Shrunk(ShrunkFinding finding) implements TaskOutput {}
+  /** The output of shrinking. With {@code oldEvidence}, a gate's old build has the finding. */
+  record Shrunk(ShrunkFinding finding, @Nullable String oldEvidence) implements TaskOutput {}
+
+  /** The output of a comparison. */
+  record Compared(PairCounts counts) implements TaskOutput {}
 
   /** The finding replayed, in a JVM that took {@code cpuSeconds}. */
   record Confirmed(double cpuSeconds) implements TaskOutput {}

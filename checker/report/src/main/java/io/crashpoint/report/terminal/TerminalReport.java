@@ -34,7 +34,8 @@ public final class TerminalReport {
     for (ReportedGroup group : report.listGroups()) {
       if (!group.findings().isEmpty()) {
         boolean explained =
-            !report.isMuted(group) && explainedCount++ < ViolationText.MAX_EXPLAINED_COUNT;
+            !group.findings().stream().allMatch(report::isAccepted)
+                && explainedCount++ < ViolationText.MAX_EXPLAINED_COUNT;
         paragraphs.add(ViolationText.formatGroup(report, group, explained));
       }
     }
@@ -144,9 +145,7 @@ public final class TerminalReport {
             match ->
                 lines.add(
                     formatLine("mute", "'" + match.mute().value() + "' " + match.describeMatch())));
-    if (report.hasMutedFinding()) {
-      lines.add(formatLine("note", CampaignReport.MUTE_WARNING));
-    }
+    report.findWarning().ifPresent(warning -> lines.add(formatLine("note", warning)));
     for (Check check : report.checks()) {
       // A finding matters more than the runs that --fail-fast left out.
       if (check.verdict() != Verdict.INCONCLUSIVE || report.getVerdict() != Verdict.VIOLATION) {
@@ -164,14 +163,22 @@ public final class TerminalReport {
           formatLine(
               report.isMuted(group)
                   ? "muted"
-                  : report.earlierFindings() == null
-                      ? "found"
-                      : ValueType.formatName(group.status()),
+                  : !report.hasStatuses() ? "found" : ValueType.formatName(group.status()),
               group.getTitle()));
       if (group.findings().stream().anyMatch(report::isMuted)) {
         group.findings().stream()
             .filter(finding -> !report.isMuted(finding))
             .forEach(finding -> lines.add(formatLine("", "not muted: " + finding.getSignature())));
+      }
+      if (report.gate() != null && group.findings().size() > 1) {
+        group.findings().stream()
+            .filter(finding -> !report.isAccepted(finding))
+            .forEach(
+                finding ->
+                    lines.add(
+                        formatLine(
+                            "",
+                            report.getStatus(finding).getLabel() + ": " + finding.getSignature())));
       }
       for (EarlierFinding earlier : group.absentFindings()) {
         lines.add(

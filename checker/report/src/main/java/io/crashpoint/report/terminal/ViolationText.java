@@ -83,14 +83,18 @@ public final class ViolationText {
         new StringBuilder(
             "== "
                 + Formats.replaceControlCharacters(group.getTitle())
-                + (report.earlierFindings() == null ? "" : " (" + group.status().getLabel() + ")")
+                + (!report.hasStatuses() ? "" : " (" + group.status().getLabel() + ")")
                 + "\n");
     List<ReportedFinding> findings =
-        group.findings().stream().sorted(Comparator.comparing(report::isMuted)).toList();
+        group.findings().stream()
+            .sorted(
+                Comparator.comparing(report::isAccepted)
+                    .thenComparing(finding -> !report.isBlocking(finding)))
+            .toList();
     for (int index = 0; index < findings.size(); index++) {
       ReportedFinding finding = findings.get(index);
       text.append(
-          explained && index == 0 && !report.isMuted(finding)
+          explained && index == 0 && !report.isAccepted(finding)
               ? formatFinding(report, finding)
               : (index == 0 ? "" : "also ") + formatBriefFinding(report, finding));
     }
@@ -102,13 +106,14 @@ public final class ViolationText {
     List<String> lines = new ArrayList<>();
     lines.add(
         group.id()
-            + (report.earlierFindings() == null
+            + (!report.hasStatuses()
                 ? ""
                 : " (" + ValueType.formatName(report.getStatus(reported)) + ")")
             + ", in "
             + Formats.formatCount(group.runCount(), "run")
             + " of "
             + String.join(", ", group.profiles()));
+    report.describeOrigin(reported).ifPresent(lines::add);
     report
         .findEarlier(reported)
         .ifPresent(earlier -> lines.add("earlier finding: " + earlier.detail()));
@@ -119,7 +124,7 @@ public final class ViolationText {
       lines.add("needs a mask to replay: without it, the run ends at a more frequent finding");
     }
     appendList("finding", lines, lines.size());
-    if (!report.isMuted(reported)) {
+    if (report.gate() == null && !report.isMuted(reported)) {
       appendField("to mute", report.formatMute(reported));
     }
     return appendField("replay", reported.replayCommand());

@@ -53,13 +53,19 @@ public final class JUnitWriter {
   private static List<TestCase> listCases(CampaignReport report) {
     List<TestCase> cases = new ArrayList<>();
     for (ReportedFinding finding : report.findings()) {
-      boolean muted = report.isMuted(finding);
+      String message =
+          report.isMuted(finding)
+              ? report.describeMute(finding)
+              : finding.finding().violation().message();
+      String prefix = report.gate() == null ? "" : report.getStatus(finding).getLabel() + ": ";
       cases.add(
           new TestCase(
               "crashpoint.findings",
               finding.getId(),
-              muted ? "skipped" : "failure",
-              muted ? report.describeMute(finding) : finding.finding().violation().message(),
+              report.isAccepted(finding)
+                  ? "skipped"
+                  : report.isBlocking(finding) ? "failure" : "error",
+              prefix + message,
               cases.size() < ViolationText.MAX_EXPLAINED_COUNT
                   ? ViolationText.formatFinding(report, finding)
                   : ViolationText.formatBriefFinding(report, finding),
@@ -75,7 +81,7 @@ public final class JUnitWriter {
               switch (earlier.status()) {
                 case FIXED -> "";
                 case NOT_REPRODUCED -> "skipped";
-                case NEW, ONGOING -> report.isMuted(earlier) ? "skipped" : "failure";
+                default -> report.isMuted(earlier) ? "skipped" : "failure";
               },
               earlier.detail(),
               "",

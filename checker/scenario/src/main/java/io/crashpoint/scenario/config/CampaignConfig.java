@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -142,6 +143,13 @@ public record CampaignConfig(
    */
   public CampaignConfig withProfile(Profile profile) {
     return new CampaignConfig(text, target, options, List.of(profile), finding, policy, List.of());
+  }
+
+  /** Keeps only the library settings that {@code nameFilter} accepts; {@link #text} stays. */
+  public CampaignConfig retainLibrarySettings(Predicate<String> nameFilter) {
+    List<Profile> changed =
+        profiles.stream().map(profile -> profile.retainLibrarySettings(nameFilter)).toList();
+    return new CampaignConfig(text, target, options, changed, finding, policy, corpus);
   }
 
   public CampaignConfig withCorpus(List<String> seeds) {

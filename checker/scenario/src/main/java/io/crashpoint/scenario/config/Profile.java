@@ -11,6 +11,8 @@ import io.crashpoint.scenario.step.Step;
 import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,12 @@ public record Profile(
   public Profile withoutFaultsAndSeed(String otherName) {
     return new Profile(
         otherName, weight, choices, libraryChoices, steps, script, List.of(), masks, null);
+  }
+
+  Profile retainLibrarySettings(Predicate<String> nameFilter) {
+    SortedMap<String, List<String>> retained = new TreeMap<>(libraryChoices);
+    retained.keySet().removeIf(nameFilter.negate());
+    return new Profile(name, weight, choices, retained, steps, script, faults, masks, scenarioSeed);
   }
 
   /** Returns whether each seed has its own steps, and no addressed fault depends on them. */

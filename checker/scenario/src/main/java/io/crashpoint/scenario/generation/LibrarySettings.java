@@ -108,7 +108,7 @@ public final class LibrarySettings {
   }
 
   /** Keys and names ignore letter case and word separators. */
-  static Optional<String> findSpelling(Collection<String> names, String text) {
+  public static Optional<String> findSpelling(Collection<String> names, String text) {
     UnaryOperator<String> normalize = name -> name.replaceAll("[-_]", "").toLowerCase(Locale.ROOT);
     return names.stream()
         .filter(name -> normalize.apply(name).equals(normalize.apply(text)))

@@ -1,0 +1,132 @@
+package io.crashpoint.campaign.gate;
+
+import io.crashpoint.report.FindingOrigin;
+import io.crashpoint.report.FindingStatus;
+import io.crashpoint.report.Formats;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The evidence about one finding, and the rule that gives it a status. Batches of variants start in
+ * rounds, and each round depends only on the sum of those before it. journal/merge-gate.md has the
+ * reasons for the rule.
+ */
+public final class FindingComparison {
+  /** The variants that must show an introduced finding on the new build. */
+  private static final int BLAMING_VARIANT_COUNT = 12;
+
+  /** The batches that have started after each round. Blame needs the first two rounds. */
+  private static final List<Integer> ROUND_ENDS = List.of(1, 4, 12, 28);
+
+  /** A bug of the old build may hide the finding if it is at least this fraction as frequent. */
+  private static final int HIDING_DIVISOR = 4;
+
+  private PairCounts counts = PairCounts.createEmpty(null);
+  private final TreeSet<String> failures = new TreeSet<>();
+  private int roundCount;
+  private int openBatchCount;
+
+  /** Returns the indexes of the next round's batches; none while one is open, or at the end. */
+  public List<Integer> startRound() {
+    if (openBatchCount > 0 || !needsRound()) {
+      return List.of();
+    }
+    int firstIndex = getBatchCount();
+    roundCount++;
+    openBatchCount = getBatchCount() - firstIndex;
+    return IntStream.range(firstIndex, getBatchCount()).boxed().toList();
+  }
+
+  private boolean needsRound() {
+    if (counts.oldEvidence() != null || !failures.isEmpty() || roundCount == ROUND_ENDS.size()) {
+      return false;
+    }
+    int blamingCount = counts.blamingDigests().size();
+    // A finding that recurs at half of the required rate may still reach the count.
+    int reachableCount =
+        2 * blamingCount * ROUND_ENDS.get(ROUND_ENDS.size() - 1) / Math.max(1, getBatchCount());
+    return roundCount < 2
+        || (blamingCount < BLAMING_VARIANT_COUNT && reachableCount >= BLAMING_VARIANT_COUNT);
+  }
+
+  private int getBatchCount() {
+    return roundCount == 0 ? 0 : ROUND_ENDS.get(roundCount - 1);
+  }
+
+  /** Records a run of the old build that shows the finding, and that is part of no batch. */
+  public void addOldEvidence(String description) {
+    counts = counts.addCounts(PairCounts.createEmpty(description));
+  }
+
+  public void addBatch(PairCounts batch) {
+    openBatchCount--;
+    counts = counts.addCounts(batch);
+  }
+
+  public void addFailedBatch(String message) {
+    openBatchCount--;
+    failures.add(message);
+  }
+
+  public boolean hasOpenBatch() {
+    return openBatchCount > 0;
+  }
+
+  public PairCounts getCounts() {
+    return counts;
+  }
+
+  /**
+   * Returns the status of the finding.
+   *
+   * @param shownOnOld whether a run of the old build that is not in {@link #getCounts} shows it
+   * @param newIds every finding of the new build
+   * @param oldShortfall why the old build's campaign is no evidence; null if it is complete
+   */
+  public FindingOrigin decideOrigin(
+      boolean shownOnOld, Set<String> newIds, @Nullable String oldShortfall) {
+    if (counts.oldEvidence() != null || shownOnOld) {
+      return new FindingOrigin(
+          FindingStatus.PRE_EXISTING,
+          Objects.requireNonNullElse(counts.oldEvidence(), "a search of the old build shows it"));
+    }
+    int blamingCount = counts.blamingDigests().size();
+    String evidence =
+        "%s of %s show it on the new build while the old build passes"
+            .formatted(blamingCount, Formats.formatCount(counts.pairCount(), "variant"));
+    String doubt;
+    if (!failures.isEmpty()) {
+      doubt = "a comparison failed: " + failures.first();
+    } else if (blamingCount < BLAMING_VARIANT_COUNT) {
+      doubt =
+          "%s are required, and in %s more the old build missed a fault or did not pass"
+              .formatted(BLAMING_VARIANT_COUNT, counts.discardedCount());
+    } else {
+      doubt = oldShortfall != null ? oldShortfall : describeHidingBugs(newIds);
+    }
+    return doubt == null
+        ? new FindingOrigin(
+            FindingStatus.INTRODUCED, evidence + "; no run of the old build shows it")
+        : new FindingOrigin(FindingStatus.UNDECIDED, evidence + "; " + doubt);
+  }
+
+  /**
+   * A fix uncovers the bugs behind the fixed one, and a renamed method replaces a signature. Both
+   * leave a finding in the old build's variants that the new build lacks.
+   */
+  private @Nullable String describeHidingBugs(Set<String> newIds) {
+    SortedMap<String, Integer> lacking = new TreeMap<>(counts.oldCountsById());
+    lacking.keySet().removeAll(newIds);
+    int runCount = lacking.values().stream().mapToInt(Integer::intValue).sum();
+    return runCount * HIDING_DIVISOR < counts.blamingDigests().size()
+        ? null
+        : "%s of the old build end at %s, which the new build lacks and which may hide it"
+            .formatted(Formats.formatCount(runCount, "run"), String.join(", ", lacking.keySet()));
+  }
+}

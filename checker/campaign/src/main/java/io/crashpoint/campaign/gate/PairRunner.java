@@ -1,0 +1,200 @@
+package io.crashpoint.campaign.gate;
+
+import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.finding.FindingRerun;
+import io.crashpoint.campaign.finding.ScenarioVariants;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.SwitchFilter;
+import io.crashpoint.scenario.step.Mask;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the scenarios of one finding on the new and the old build. An instance serves one task, and
+ * its result depends only on its arguments.
+ */
+public final class PairRunner {
+  private static final int BATCH_PAIR_COUNT = 32;
+  private static final int MIN_BATCH_PAIR_COUNT = 4;
+
+  /** In the units of {@link RunStatistics#getWork}. */
+  private static final long BATCH_WORK = 10_000_000;
+
+  /** The cost of attributing a violation, as a multiple of its run. */
+  private static final int ATTRIBUTION_RUN_COUNT = 4;
+
+  /** The other bugs of the old build that one run is masked past. */
+  private static final int MAX_MASKING_COUNT = 3;
+
+  private record Trial(RunOutcome outcome, List<Cause> causes) {
+    boolean hasFinding(String id) {
+      return causes.stream().anyMatch(cause -> cause.id().equals(id));
+    }
+  }
+
+  private final Build newBuild;
+  private final Build oldBuild;
+  private final String findingId;
+  private final SortedSet<Long> blamingDigests = new TreeSet<>();
+  private final SortedSet<String> newIds = new TreeSet<>();
+  private final SortedMap<String, Integer> oldCountsById = new TreeMap<>();
+  private int pairCount;
+  private int discardedCount;
+  private long work;
+  private boolean shownOnOld;
+
+  public PairRunner(Build newBuild, Build oldBuild, String findingId) {
+    this.newBuild = newBuild;
+    this.oldBuild = oldBuild;
+    this.findingId = findingId;
+  }
+
+  /** Returns whether the finding file {@code text} shows the finding on the old build. */
+  public boolean replayOnOld(String text, long newTraceDigest) {
+    Scenario scenario = oldBuild.createScenario(parseForOld(text));
+    runOnOld(scenario, newTraceDigest);
+    return shownOnOld;
+  }
+
+  /** Returns whether a rerun of the earlier finding {@code file} shows it on the old build. */
+  public boolean rerunOnOld(FindingFile file) {
+    return FindingRerun.rerunFinding(oldBuild, file).groups().stream()
+        .anyMatch(group -> group.id().equals(findingId));
+  }
+
+  /** Runs the variants with {@code batchIndex} of the finding file {@code text}. */
+  public PairCounts runBatch(String text, int batchIndex) {
+    CampaignConfig newConfig = ConfigReader.parse(findingId, text);
+    CampaignConfig oldConfig = parseForOld(text);
+    while (!shownOnOld
+        && pairCount < (work < BATCH_WORK ? BATCH_PAIR_COUNT : MIN_BATCH_PAIR_COUNT)) {
+      long number = (long) batchIndex * BATCH_PAIR_COUNT + pairCount++;
+      runPair(drawVariant(newBuild, newConfig, number), drawVariant(oldBuild, oldConfig, number));
+    }
+    return new PairCounts(
+        shownOnOld ? "a variant of its scenario shows it on the old build" : null,
+        pairCount,
+        blamingDigests,
+        discardedCount,
+        newIds,
+        oldCountsById);
+  }
+
+  /** Each variant has its faults at the storage calls of its own build. */
+  private void runPair(Scenario newVariant, Scenario oldVariant) {
+    Trial onNew = runTrial(newBuild, newVariant);
+    onNew.causes().forEach(cause -> newIds.add(cause.id()));
+    boolean shown = onNew.hasFinding(findingId);
+    Long digest = shown ? onNew.outcome().traceDigest() : null;
+    Trial onOld = runOnOld(oldVariant, digest);
+    onOld.causes().forEach(cause -> oldCountsById.merge(cause.id(), 1, Integer::sum));
+    if (!shown) {
+      return;
+    }
+    boolean valid = isTestedPass(onOld.outcome(), onNew.outcome(), oldVariant);
+    if (!newVariant.faults().equals(oldVariant.faults())) {
+      Scenario sameFaults = oldVariant.withSeedAndFaults(newVariant.seed(), newVariant.faults());
+      valid &= runOnOld(sameFaults, digest).causes().isEmpty();
+    }
+    if (valid) {
+      blamingDigests.add(digest);
+    } else {
+      discardedCount++;
+    }
+  }
+
+  /** Returns whether {@code onOld} passed, and missed no fault that {@code onNew} reached. */
+  private static boolean isTestedPass(RunOutcome onOld, RunOutcome onNew, Scenario scenario) {
+    RunStatistics old = onOld.statistics();
+    RunStatistics current = onNew.statistics();
+    return onOld.verdict() == Verdict.PASS
+        && old.getSkippedFaults().size() <= current.getSkippedFaults().size()
+        && IntStream.range(0, scenario.steps().size())
+            .noneMatch(index -> old.isStepSkipped(index) && !current.isStepSkipped(index));
+  }
+
+  /**
+   * Returns the run of {@code scenario}. If it ends at another bug, further runs mask that bug,
+   * which may hide the finding.
+   *
+   * @param newTraceDigest of the new build's run with the finding, or null. A renamed method
+   *     changes a signature, but no trace
+   */
+  private Trial runOnOld(Scenario scenario, @Nullable Long newTraceDigest) {
+    Trial first = runTrial(oldBuild, scenario);
+    shownOnOld |=
+        !first.causes().isEmpty() && Objects.equals(newTraceDigest, first.outcome().traceDigest());
+    Trial trial = first;
+    Scenario masked = scenario;
+    for (int count = 0; count < MAX_MASKING_COUNT && !trial.hasFinding(findingId); count++) {
+      List<Mask> masks =
+          trial.causes().stream()
+              .flatMap(cause -> cause.masks().stream())
+              .filter(Predicate.not(masked.masks()::contains))
+              .distinct()
+              .toList();
+      if (masks.isEmpty()) {
+        break;
+      }
+      masked = masked.withAddedMasks(masks);
+      trial = runTrial(oldBuild, masked);
+    }
+    shownOnOld |= trial.hasFinding(findingId);
+    return first;
+  }
+
+  private Trial runTrial(Build build, Scenario scenario) {
+    Trial trial =
+        WatchedTask.callWatched(
+            "the comparison of " + findingId,
+            () -> {
+              RunOutcome outcome =
+                  Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+              return new Trial(
+                  outcome,
+                  outcome.violation() == null
+                      ? List.of()
+                      : Attributor.findCauses(build.target(), scenario, outcome));
+            });
+    // Drawing a variant takes a run for each fault.
+    int runCount =
+        1 + scenario.faults().size() + (trial.causes().isEmpty() ? 0 : ATTRIBUTION_RUN_COUNT);
+    work += runCount * trial.outcome().statistics().getWork();
+    return trial;
+  }
+
+  /** The preemptions that shrinking kept suit one seed, so every second variant has all. */
+  private static Scenario drawVariant(Build build, CampaignConfig finding, long number) {
+    Scenario variant = ScenarioVariants.drawScenario(build, finding, number);
+    Setting<SwitchFilter> kept = EnvironmentSettings.KEPT_SWITCHES;
+    return number % 2 == 0
+        ? variant
+        : variant.withSettings(
+            variant.settings().withValue(kept, Settings.SIMPLEST.getValue(kept)));
+  }
+
+  private CampaignConfig parseForOld(String text) {
+    return Gate.adaptConfig(ConfigReader.parse(findingId, text), oldBuild);
+  }
+}

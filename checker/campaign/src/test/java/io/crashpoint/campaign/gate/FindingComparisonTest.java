@@ -1,0 +1,99 @@
+package io.crashpoint.campaign.gate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.report.FindingStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FindingComparisonTest {
+  private final FindingComparison comparison = new FindingComparison();
+
+  private static PairCounts createBatch(
+      int batchIndex, int blamingCount, Map<String, Integer> old) {
+    SortedSet<Long> digests = new TreeSet<>();
+    LongStream.range(0, blamingCount).forEach(index -> digests.add(100L * batchIndex + index));
+    return new PairCounts(null, 32, digests, 0, new TreeSet<>(), new TreeMap<>(old));
+  }
+
+  /** Returns the number of batches. */
+  private int runRounds(IntFunction<PairCounts> batchOfIndex) {
+    int batchCount = 0;
+    for (List<Integer> round = comparison.startRound();
+        !round.isEmpty();
+        round = comparison.startRound()) {
+      round.forEach(index -> comparison.addBatch(batchOfIndex.apply(index)));
+      batchCount += round.size();
+    }
+    return batchCount;
+  }
+
+  private FindingStatus decideStatus(String... newIds) {
+    return comparison.decideOrigin(false, Set.of(newIds), null).status();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"11, UNDECIDED", "12, INTRODUCED"})
+  void blameNeedsTwelveVariants(int blamingCount, FindingStatus expected) {
+    runRounds(index -> createBatch(index, index == 0 ? blamingCount : 0, Map.of()));
+    assertThat(decideStatus()).isEqualTo(expected);
+  }
+
+  @Test
+  void aRepeatedTraceCountsOnce() {
+    runRounds(index -> createBatch(0, 6, Map.of()));
+    assertThat(decideStatus()).isEqualTo(FindingStatus.UNDECIDED);
+  }
+
+  @Test
+  void oneRunOfTheOldBuildInTheSecondRoundOutweighsAnyCount() {
+    runRounds(
+        index ->
+            index == 3 ? PairCounts.createEmpty("a variant") : createBatch(index, 32, Map.of()));
+    assertThat(decideStatus()).isEqualTo(FindingStatus.PRE_EXISTING);
+  }
+
+  @Test
+  void theOldSearchClearsAFindingOrElseMustBeComplete() {
+    runRounds(index -> createBatch(index, 32, Map.of()));
+    assertThat(comparison.decideOrigin(true, Set.of(), "stopped").status())
+        .isEqualTo(FindingStatus.PRE_EXISTING);
+    assertThat(comparison.decideOrigin(false, Set.of(), "stopped").status())
+        .isEqualTo(FindingStatus.UNDECIDED);
+  }
+
+  @Test
+  void aBugThatOnlyTheOldBuildHasMayHideTheFinding() {
+    runRounds(index -> createBatch(index, 8, Map.of("other", 2)));
+    assertThat(decideStatus()).isEqualTo(FindingStatus.UNDECIDED);
+    assertThat(decideStatus("other")).isEqualTo(FindingStatus.INTRODUCED);
+  }
+
+  @Test
+  void aFailedBatchPreventsBlame() {
+    comparison.startRound().forEach(index -> comparison.addBatch(createBatch(index, 32, Map.of())));
+    comparison.startRound().forEach(index -> comparison.addFailedBatch("out of memory"));
+    assertThat(comparison.startRound()).isEmpty();
+    assertThat(decideStatus()).isEqualTo(FindingStatus.UNDECIDED);
+  }
+
+  @Test
+  void aFindingThatNeverRecursGetsOnlyTwoRounds() {
+    assertThat(runRounds(index -> createBatch(index, 0, Map.of()))).isEqualTo(4);
+  }
+
+  @Test
+  void aRareFindingGetsEveryRound() {
+    assertThat(runRounds(index -> createBatch(index, index % 2, Map.of()))).isEqualTo(28);
+    assertThat(decideStatus()).isEqualTo(FindingStatus.INTRODUCED);
+  }
+}

@@ -1,0 +1,201 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.InputReader;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.gate.Gate;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.remote.FleetCampaign;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.ConfigReader;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** check --against, on builds of the Raft library. */
+@Tag("long")
+class GateIT {
+  private static final String OLD_BUG = "ack-before-log-sync";
+  private static final String NEW_BUG = "vote-term-and-candidate-split";
+  private static final String CAMPAIGN =
+      "runs: 40\nsteps: [{write: 3}, {crash: B}, {restart: B}, {elect: B}]\n";
+
+  @TempDir Path directory;
+
+  private Launcher launcher;
+
+  @BeforeEach
+  void writeCampaign() throws IOException {
+    launcher = new Launcher(directory);
+    launcher.writeFile("campaign.yaml", CAMPAIGN);
+  }
+
+  private Launcher.Result runGate(Object newJar, Object oldBuild, Object... arguments) {
+    Stream<Object> fixed =
+        Stream.of(
+            "check",
+            "campaign.yaml",
+            "--library",
+            newJar,
+            "--against",
+            oldBuild,
+            "--output",
+            "gate");
+    return launcher.runCommand(Stream.concat(fixed, Stream.of(arguments)).toArray());
+  }
+
+  /** Returns "STATUS SIGNATURE: COMPARISON" of each finding. */
+  private List<String> listFindings(String outputDirectory) throws IOException {
+    return launcher
+        .readSummary(outputDirectory)
+        .required("findings")
+        .valueStream()
+        .map(
+            finding ->
+                "%s %s: %s"
+                    .formatted(
+                        finding.required("status").asText(),
+                        finding.required("signature").asText(),
+                        finding.required("comparison").asText()))
+        .toList();
+  }
+
+  @Test
+  void blamesOnlyTheNewBugDespiteAMuteOnOneMachineAndOnAFleet() throws Exception {
+    Path newJar = Launcher.buildMutant(OLD_BUG, NEW_BUG);
+    Path oldJar = Launcher.buildMutant(OLD_BUG);
+    launcher.writeFile(
+        "campaign.yaml", CAMPAIGN + "muted: [{signature: '*', reason: all, until: 2999-01-01}]");
+
+    String output = runGate(newJar, oldJar, "--threads", 3).assertStatus(1).output();
+
+    assertThat(listFindings("gate"))
+        .anyMatch(line -> line.startsWith("introduced"))
+        .anyMatch(line -> line.startsWith("pre-existing"))
+        .allMatch(line -> line.startsWith("introduced") == line.contains("-vote"));
+    assertThat(output).contains("can hide behind the signature").doesNotContain("muted");
+    assertThat(directory.resolve("gate/junit.xml"))
+        .content()
+        .contains("<failure message=\"introduced: ", "<skipped message=\"pre-existing: ");
+    runOnFleet(newJar, oldJar);
+    assertThat(listFindings("fleet")).isEqualTo(listFindings("gate"));
+  }
+
+  private void runOnFleet(Path newJar, Path oldJar) throws Exception {
+    TargetBundle bundle = TargetBundle.locate(Main.getHome(), "raft", List.of(newJar));
+    CampaignRequest request =
+        new CampaignRequest(
+            ConfigReader.read(directory.resolve("campaign.yaml")),
+            new ReplayCommands("crashpoint", null, List.of()),
+            null,
+            null,
+            Path.of("fleet/findings"),
+            1,
+            null,
+            false);
+    try (Build build = Build.loadBuild(bundle);
+        OutputDirectory output = new OutputDirectory(directory.resolve("fleet"))) {
+      CampaignInputs inputs =
+          InputReader.addGate(
+              build,
+              InputReader.readInputs(build, request),
+              Gate.locateOldBundle(bundle, List.of(oldJar)));
+      ShuffledHost host = new ShuffledHost(directory.resolve("artifacts"), 1);
+      output.startCampaign(List.of());
+      String id =
+          FleetCampaign.submitCampaign(
+              host, build, InputReader.runTrials(build, inputs, null), null, null);
+      assertThat(FleetCampaign.downloadCampaign(host, id, output, progress -> {}).verdict())
+          .isEqualTo(Verdict.VIOLATION);
+    }
+  }
+
+  @Test
+  void aRenamedMethodIntroducesNothing() throws IOException {
+    Path oldJar = Launcher.buildMutant(OLD_BUG);
+    Path newJar = directory.resolve("renamed.jar");
+    // A name of equal length leaves the class files valid.
+    try (ZipFile input = new ZipFile(oldJar.toFile());
+        ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(newJar))) {
+      for (ZipEntry entry : input.stream().toList()) {
+        String content =
+            new String(input.getInputStream(entry).readAllBytes(), StandardCharsets.ISO_8859_1);
+        output.putNextEntry(new ZipEntry(entry.getName()));
+        output.write(
+            content.replace("writeBatch", "storeBatch").getBytes(StandardCharsets.ISO_8859_1));
+      }
+    }
+
+    runGate(newJar, oldJar).assertStatus(4);
+
+    assertThat(listFindings("gate")).anyMatch(line -> line.matches("pre-existing .*storeBatch.*"));
+  }
+
+  @Test
+  void aBaselineClearsWhatItRecordedOnTheOldBuildButNoRevertedFix() throws IOException {
+    Path faultyJar = Launcher.buildMutant(OLD_BUG);
+    launcher
+        .runCommand("check", "campaign.yaml", "--library", faultyJar, "--output", "night")
+        .assertStatus(1);
+
+    runGate(
+            Launcher.buildMutant(OLD_BUG, "legal/leader-steps-down-late"),
+            faultyJar,
+            "--baseline",
+            "night")
+        .assertStatus(4);
+    assertThat(listFindings("gate"))
+        .anyMatch(line -> line.contains("the baseline has recorded it"));
+
+    // This campaign cannot find the bug itself.
+    launcher.writeFile("campaign.yaml", "runs: 1\nstrategy: random\nsteps: [{write: 1}]\n");
+    runGate(faultyJar, "raft", "--baseline", "night").assertStatus(1);
+    assertThat(
+            launcher
+                .runCommand("check", "campaign.yaml", "--baseline", "gate")
+                .assertStatus(2)
+                .errors())
+        .contains("is the output of --against");
+  }
+
+  @Test
+  void aFixOfTheOnlyBugPasses() {
+    runGate(
+            Launcher.buildMutant("legal/leader-steps-down-late"),
+            Launcher.buildMutant(OLD_BUG),
+            "--runs",
+            8)
+        .assertStatus(0);
+  }
+
+  @Test
+  void refusesBadInput() throws IOException {
+    Path jar = Launcher.buildMutant(OLD_BUG);
+    assertThat(runGate(jar, "raft", "--fail-fast").assertStatus(2).errors())
+        .contains("--fail-fast");
+    assertThat(runGate(jar, "absent.jar").assertStatus(2).errors())
+        .contains("the old build: jar absent.jar does not exist");
+    assertThat(runGate(jar, "microraft").assertStatus(2).errors())
+        .contains("contains no class of target 'raft'");
+    assertThat(
+            runGate(jar, "raft", "--baseline", Files.createDirectories(directory.resolve("gate")))
+                .assertStatus(2)
+                .errors())
+        .contains("an --output other than");
+  }
+}

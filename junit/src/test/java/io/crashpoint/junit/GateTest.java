@@ -1,0 +1,55 @@
+package io.crashpoint.junit;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.campaign.library.SavedBuilds;
+import io.crashpoint.raft.RaftNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.opentest4j.TestAbortedException;
+
+/** Compares two builds of an adapter. */
+@CrashpointTarget(adapter = FaultyAdapters.LostVote.class, library = RaftNode.class)
+class GateTest {
+  @TempDir Path directory;
+
+  private Path writeCampaign() throws IOException {
+    return Files.writeString(
+        directory.resolve("campaign.yaml"),
+        "runs: 2\nstrategy: random\nsteps: [{elect: B}, {crash: B}, {restart: B}]\n");
+  }
+
+  /** Returns a target directory with the adapter of {@code testClass}. */
+  private Path writeTarget(Class<?> testClass) throws IOException {
+    try (ClassPathBundle classPath =
+        new ClassPathBundle(testClass.getAnnotation(CrashpointTarget.class), testClass)) {
+      for (Map.Entry<String, Path> jar : SavedBuilds.listJars(classPath.getBundle()).entrySet()) {
+        Path copy = directory.resolve(jar.getKey());
+        Files.createDirectories(copy.getParent());
+        Files.copy(jar.getValue(), copy);
+      }
+      return directory.resolve(SavedBuilds.formatDirectory(classPath.getBundle().computeBuildId()));
+    }
+  }
+
+  @Test
+  void anIntroducedFindingFails(Crashpoint crashpoint) {
+    assertThatThrownBy(
+            () -> crashpoint.checkAgainst(writeCampaign(), writeTarget(CrashpointTest.class)))
+        .isInstanceOf(ViolationError.class);
+  }
+
+  @Test
+  void aPreExistingFindingAborts(Crashpoint crashpoint) {
+    assertThatThrownBy(
+            () ->
+                crashpoint.checkAgainst(
+                    writeCampaign(), writeTarget(GateTest.class).resolve("library")))
+        .isInstanceOf(TestAbortedException.class)
+        .hasMessageContaining("1 pre-existing");
+  }
+}
