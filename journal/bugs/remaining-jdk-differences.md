@@ -1,37 +1,36 @@
-# Some programs still behave differently in the sandbox
+# Two uses of enum constants behave differently in the sandbox
 
-- State: open
+- State: limit
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`
+- Test: `RealJvmComparisonTest.differsFromRealJvmAsDocumented`
 
 ## Symptom
 
-Each of these can give a correct library a violation. The tests show them, and expect their comparisons to fail.
+Each of these can give a correct library a violation. Neither has occurred in a real library.
 
 - An enum constant that keeps a singleton of an isolated class has another instance than the node. What its constructor stores in such a
   class is lost, unless it [registers an enum constant](other-enums-constant-is-lost.md) or the name of one, which is an escape.
-- A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`.
-- An access to a mapping beyond its truncated file succeeds.
+- A `LinkedHashSet` that holds `List.of(CONSTANT)` does not contain an equal `CopyOnWriteArrayList`, or an equal list of the library's own class.
 
 ## Cause
 
-Enums are shared by all nodes, because the JDK caches their constants in the `Class`. The other cases are gaps in single replacements.
+The JDK caches an enum's constants in its `Class`, and gives them identity hash codes that cannot be set. So all nodes share the constants, and a
+rewritten class hashes their names while the JDK's own classes do not.
 
 ## Fix
 
-None for these:
+None exists within one class loader for each target. A class loader for each incarnation would give each node its own constants, but every start would
+load and compile the library again. A cold start of Ratis takes seconds, and a whole warm run 0.4 s. It would not make the hash codes equal either.
 
-- Making every write of an enum's initializer an escape was tried, and refused Ratis for a harmless cache.
-- A copy of `LinkedHashMap` would have to extend both the real class and the copy of `HashMap`. That was not attempted.
-- Reads of a mapping are not intercepted. That would need a check in every read of any buffer, and was not attempted.
+- Making every write of an enum's initializer an escape was tried, and refused Ratis for a harmless cache. Refusing every captured singleton would
+  refuse the common enum of stateless strategies.
+- Giving the nodes the instance that the enum captured depends on which class a JVM initialized first, so a finding would not replay.
+- Letting the copies of the JDK's collections return real hash codes was tried. It misses a library's own collections, and the sandbox would have to
+  hash a `Vector` through its iterator, outside its monitor. That adds a false `ConcurrentModificationException`.
+- A copy of `LinkedHashMap` would have to extend both the real class and the copy of `HashMap`.
 
-`returnsResultOfRareCall` tests five repaired cases: `SecureDirectoryStream`, interrupts in `Files.lines`, an overriding `close` after a channel's,
-and the monitors in a concatenated `StringBuffer` and in the iterator of a `Stack`.
-Two others are now escapes, which `reportsEscapeForRareCall` tests: a lambda that cannot be deserialized, and a stack overflow in a thread
-that asked for over 64 MiB. A real bug with either symptom is thus an error and no violation.
+`sharedClasses` is the remedy for the first case.
 
-A comparator that captures an enum's registry through a local variable now gets the shared one (`initializesClassesOfEachNodeLikeRealJvm`).
-An iteration over `Properties` with enum keys is an escape. Through a variable of type `Map` it is not, and only the repeated runs detect its order.
-
-With `threads=none`, a thread's name stayed `main` after `setName`, which renamed the checker's thread. The name is now part of the run's
-state, like a system property; `returnsResultOfRealPlatform` tests it with `renameCurrentThread`.
+The tester's other cases are repaired, or are escapes: see `returnsResultOfRareCall`, `reportsEscapeForRareCall` and
+[the truncated mapping](access-beyond-mapped-file-succeeds.md). An iteration over `Properties` with enum keys is an escape. Through a variable of type
+`Map` it is not, and only the repeated runs detect its order.

@@ -1,8 +1,8 @@
 # A serialized collection cannot be read outside the simulator
 
-- State: open
+- State: limit
 - Found by: a review of the documentation
-- Test: `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap`
+- Test: `RealJvmComparisonTest.differsFromRealJvmAsDocumented`, with `serializeHashMap`
 
 ## Symptom
 
@@ -18,7 +18,7 @@ The sandbox replaces those collections with renamed copies, to make their order 
 
 ## Fix
 
-None; the test is expected to fail. A `writeReplace` gives the right class, but deserialization then creates real tables. Their order with
+None. No verdict depends on it, because every node reads those names. A `writeReplace` gives the right class, but deserialization then creates real tables. Their order with
 enum keys differs between JVMs, so findings would stop replaying. Two ways to get the copies back were tried in a prototype, and both corrupt data:
 
 - `resolveObject` converts the table too late for a cycle, so the reference inside the table keeps the unconverted one.

@@ -10,6 +10,14 @@ import java.nio.ByteBuffer;
  * accepts slices and duplicates, and ignores a buffer that is not mapped.
  */
 public interface MappedBuffers {
+  /**
+   * Runs before an access to {@code length} bytes at {@code index} of {@code buffer}.
+   *
+   * @throws InternalError if one lies in a page beyond the end of the file, as the JVM does on
+   *     {@code SIGBUS}
+   */
+  void checkAccess(ByteBuffer buffer, int index, int length);
+
   /** Runs before a store into {@code buffer}, so that the store can be told from earlier ones. */
   void beginStore(Buffer buffer);
 

@@ -177,17 +177,15 @@ class RealJvmComparisonTest {
     }
   }
 
-  /** Expects the failure of the comparison; see journal/bugs/remaining-jdk-differences.md. */
+  /** Each difference is a documented limit, which must be removed when its comparison passes. */
   @ParameterizedTest
   @ValueSource(
       strings = {
         "compareSingletonOfEnum",
         "serializeHashMap",
         "findEqualListOfEnums",
-        "copyTruncatedMapping",
       })
-  void failsComparisonBecauseOfOpenBug(String methodName, @TempDir Path directory)
-      throws Exception {
+  void differsFromRealJvmAsDocumented(String methodName, @TempDir Path directory) throws Exception {
     Object expected =
         DivergingLibrary.class
             .getMethod(methodName, String.class)
@@ -195,6 +193,14 @@ class RealJvmComparisonTest {
     Object actual =
         new FixtureNode(1).callMethod(threadedTarget, "DivergingLibrary." + methodName, "/");
     expectMismatch(methodName, actual, expected);
+  }
+
+  @Test
+  void accessBeyondTheEndOfAMappedFileFaults() {
+    assertThat(
+            new FixtureNode(1)
+                .callMethod(threadedTarget, "RareCallLibrary.accessTruncatedMapping", "/"))
+        .isEqualTo("ok fault ".repeat(10));
   }
 
   @Test
@@ -230,6 +236,7 @@ class RealJvmComparisonTest {
         "recurseOnLargeStack",
         "catchStackOverflow",
         "blockOnLargeStack",
+        "copyTruncatedMapping",
         "freeSlice"
       })
   void returnsResultOfRareCall(String methodName, @TempDir Path directory) throws Exception {

@@ -29,6 +29,23 @@ public final class MappedFiles {
     return buffer.isDirect() && Sandbox.getCurrent().getEnvironment() != null;
   }
 
+  /** Runs before an access to {@code length} bytes at {@code index}. */
+  public static void checkAccess(ByteBuffer buffer, int index, int length) {
+    if (mayBeMapped(buffer)) {
+      getMappedBuffers().checkAccess(buffer, index, length);
+    }
+  }
+
+  /** Runs before an access to {@code length} bytes at the position of {@code buffer}. */
+  public static void checkAccess(ByteBuffer buffer, int length) {
+    checkAccess(buffer, buffer.position(), length);
+  }
+
+  /** Runs before a call that reads the remaining bytes of {@code buffer}. */
+  public static void checkAccess(ByteBuffer buffer) {
+    checkAccess(buffer, buffer.remaining());
+  }
+
   public static void beginStore(Buffer buffer) {
     if (mayBeMapped(buffer)) {
       getMappedBuffers().beginStore(buffer);

@@ -8,11 +8,12 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
- * Reports to {@link MappedFiles} each call that may store into, sync or unmap a mapped buffer, and
- * applies {@link ChannelCallRewrites}.
+ * Reports to {@link MappedFiles} each call that may read, store into, sync or unmap a mapped
+ * buffer, and applies {@link ChannelCallRewrites}.
  */
 final class MappedBufferRewriter extends CallInstrumenter {
   private static final String BUFFER_ARGUMENT = "(Ljava/nio/Buffer;)V";
+  private static final String STORE_NAMES = "put\\w*|compact";
 
   private final boolean reportsRanges;
 
@@ -25,6 +26,7 @@ final class MappedBufferRewriter extends CallInstrumenter {
   @Override
   boolean instrumentsCall(MethodInsnNode call) {
     return ChannelCallRewrites.findRewrite(call) != null
+        || (reportsRanges && MappedAccessChecks.isLoad(call))
         || switch (call.owner) {
           case "sun/misc/Unsafe" -> call.name.equals("invokeCleaner");
           case "java/lang/reflect/Method" -> call.name.equals("invoke");
@@ -33,7 +35,7 @@ final class MappedBufferRewriter extends CallInstrumenter {
           default ->
               call.owner.startsWith("java/nio/")
                   && call.owner.endsWith("Buffer")
-                  && call.name.matches("put\\w*|compact|force");
+                  && call.name.matches(STORE_NAMES + "|force");
         };
   }
 
@@ -68,17 +70,27 @@ final class MappedBufferRewriter extends CallInstrumenter {
             "filterHandle",
             "(Ljava/lang/invoke/MethodHandle;)Ljava/lang/invoke/MethodHandle;");
       }
-      default -> emitStore(call, next, freeSlot);
+      default -> {
+        int[] slots = storeArguments(call, next, freeSlot);
+        if (reportsRanges) {
+          MappedAccessChecks.emitCheck(call, next, slots);
+        }
+        if (call.name.matches(STORE_NAMES)) {
+          emitStore(call, next, slots);
+        } else {
+          loadArguments(call, next, slots);
+          call.accept(next);
+        }
+      }
     }
   }
 
-  private void emitStore(MethodInsnNode call, MethodVisitor next, int freeSlot) {
+  private void emitStore(MethodInsnNode call, MethodVisitor next, int[] slots) {
     Type[] types = Type.getArgumentTypes(call.desc);
-    int[] slots = storeArguments(call, next, freeSlot);
     next.visitInsn(Opcodes.DUP);
     emitHook(next, "beginStore", BUFFER_ARGUMENT);
     boolean storesBytes = reportsRanges && call.owner.endsWith("ByteBuffer") && types.length > 0;
-    boolean isRelative = storesBytes && (types.length == 1 || types[0].getSort() != Type.INT);
+    boolean isRelative = storesBytes && !MappedAccessChecks.isAbsolute(call);
     if (isRelative) {
       // buffer -> position, buffer
       next.visitInsn(Opcodes.DUP);
@@ -96,32 +108,11 @@ final class MappedBufferRewriter extends CallInstrumenter {
     } else if (storesBytes) {
       next.visitInsn(Opcodes.DUP);
       next.visitVarInsn(Opcodes.ILOAD, slots[0]);
-      emitStoreLength(next, types, slots);
+      MappedAccessChecks.emitLength(call, next, types, slots);
       emitHook(next, "endStore", "(Ljava/nio/Buffer;II)V");
     } else {
       next.visitInsn(Opcodes.DUP);
       emitHook(next, "endStore", BUFFER_ARGUMENT);
-    }
-  }
-
-  /**
-   * Pushes the byte count of an absolute store, whose arguments have {@code types} and are in
-   * {@code slots}.
-   */
-  private static void emitStoreLength(MethodVisitor next, Type[] types, int[] slots) {
-    if (types.length == 4) {
-      next.visitVarInsn(Opcodes.ILOAD, slots[3]);
-    } else if (types[1].getSort() == Type.ARRAY) {
-      next.visitVarInsn(Opcodes.ALOAD, slots[1]);
-      next.visitInsn(Opcodes.ARRAYLENGTH);
-    } else {
-      next.visitIntInsn(
-          Opcodes.BIPUSH,
-          switch (types[1].getSort()) {
-            case Type.BYTE -> Byte.BYTES;
-            case Type.SHORT, Type.CHAR -> Short.BYTES;
-            default -> Integer.BYTES * types[1].getSize();
-          });
     }
   }
 

@@ -42,6 +42,11 @@ final class Mapping {
     return pinnedMemory != null;
   }
 
+  /** Returns the end of the last page that the file covers at least in part. */
+  long getAccessibleEnd() {
+    return Range.alignUp(file.getInode().peekSize(), Range.BLOCK_SIZE);
+  }
+
   ByteBuffer sliceMemory(Range part) {
     return slicePart(Objects.requireNonNull(pinnedMemory), part);
   }

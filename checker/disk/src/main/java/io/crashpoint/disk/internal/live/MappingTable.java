@@ -20,6 +20,9 @@ public final class MappingTable implements MappedBuffers {
   /** Direct buffers fill no heap, so the JVM would not collect them before its limit. */
   private static final long COLLECTION_INTERVAL_BYTES = 256 << 20;
 
+  private static final String FAULT_MESSAGE =
+      "a fault occurred in an unsafe memory access operation";
+
   private final List<Mapping> mappings = new ArrayList<>();
   private final CallGate gate;
   private long uncollectedBytes;
@@ -120,6 +123,32 @@ public final class MappingTable implements MappedBuffers {
     return mappings.stream().map(mapping -> new View(mapping, mapping.range)).toList();
   }
 
+  /** Returns whether a byte of the range lies in a page beyond the end of its mapped file. */
+  boolean isBeyondFile(ByteBuffer buffer, int index, int length) {
+    // A range outside the buffer gets the exception of the access itself.
+    if (length <= 0 || index < 0 || length > buffer.limit() - index || gate.isFenced()) {
+      return false;
+    }
+    View view = hasTruncatedMapping() ? findView(buffer) : null;
+    return view != null && view.range.start() + index + length > view.mapping.getAccessibleEnd();
+  }
+
+  private boolean hasTruncatedMapping() {
+    for (int index = 0; index < mappings.size(); index++) {
+      if (mappings.get(index).range.end() > mappings.get(index).getAccessibleEnd()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public void checkAccess(ByteBuffer buffer, int index, int length) {
+    if (isBeyondFile(buffer, index, length)) {
+      throw new InternalError(FAULT_MESSAGE);
+    }
+  }
+
   @Override
   public void beginStore(Buffer buffer) {
     listCandidates(buffer).forEach(view -> flushStores(view.mapping, view.range));
@@ -141,7 +170,7 @@ public final class MappingTable implements MappedBuffers {
         }
       } catch (IOException e) {
         mapping.listChangedPages(view.range).forEach(mapping::undoStores);
-        throw new InternalError("a fault occurred in an unsafe memory access operation", e);
+        throw new InternalError(FAULT_MESSAGE, e);
       } finally {
         mapping.isStoring = false;
       }

@@ -115,11 +115,22 @@ public final class OpenFile {
 
   /** Writes the {@code length} bytes of {@code sources} as one call; returns the stored count. */
   public long writeBytes(long offset, ByteBuffer[] sources, long length) throws IOException {
+    checkAddresses(sources);
     IoFault fault = gate.interceptCall(createWrite(offset, length, needsSpaceAt(offset)));
     long storedCount = fault == null ? length : countStoredBytes(offset, length, fault);
     flushMappings();
     storeBytes(offset, offset + storedCount, new Range(offset, offset + storedCount), sources);
     return storedCount;
+  }
+
+  /** The kernel fails a call with {@code EFAULT} where the process would get {@code SIGBUS}. */
+  private void checkAddresses(ByteBuffer[] buffers) throws IOException {
+    for (ByteBuffer buffer : buffers) {
+      if (buffer.isDirect()
+          && volume.getMappingTable().isBeyondFile(buffer, buffer.position(), buffer.remaining())) {
+        throw new IOException("Bad address");
+      }
+    }
   }
 
   /** Writes as {@code O_DSYNC} or {@code O_SYNC} does: only the written pages are synced. */
