@@ -27,6 +27,7 @@
     <module>targets/ratis</module>
     <module>targets/sofajraft</module>
     <module>targets/jgroups-raft</module>
+    <module>targets/zookeeper</module>
     <module>checker/scenario</module>
     <module>checker/sandbox</module>
     <module>checker/simulator</module>

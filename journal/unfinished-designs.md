@@ -9,13 +9,11 @@ generated run makes one, and the model has no rule for it. A run also still lose
 
 ## Whole servers
 
-[Simulated TCP](simulated-tcp.md) and client processes exist. No bundled target uses them.
+[Simulated TCP](simulated-tcp.md) and client processes exist.
 
 - The claim level without indexes needs `Target.startClient`. Only tests call `Cluster.startClientProcess`. A client's id is at least the node count, but
   `RunSpectrum.nodeClocks` and the listeners index by node. `ClientProcess` has no log and no preemptor.
 - `Clients`, `ProgressSteps` and the liveness checks wait on applied indexes, and a probe waits for `reportRecovered`. Each needs a form without them.
-- A prototype adapter ran ZooKeeper at the level `LEADERS`. `verify-target` failed on it, because it expects snapshot restores and `elect: A`. A target cannot
-  declare its time scale yet, and voters that spread outside the log need a rule of their own.
 - A node cannot return at another address, a client cannot be partitioned, and a socket call is no preemption point.
 
 ## Durable states

@@ -49,6 +49,7 @@ class ArchitectureIT {
           Map.entry("fleet", List.of("ledger", "launcher")),
           Map.entry("targets.raft", List.of("target", "raft")),
           Map.entry("targets.kafka", List.of("target")),
+          Map.entry("targets.zookeeper", List.of("target")),
           Map.entry("targets.ratis", List.of("target")),
           Map.entry("targets.jgroups", List.of("target")),
           Map.entry("targets.sofajraft", List.of("target")),

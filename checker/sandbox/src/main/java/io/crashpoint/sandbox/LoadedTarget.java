@@ -73,7 +73,7 @@ public final class LoadedTarget implements Closeable {
       TargetBundle bundle, CoverageLevel level, RewrittenClasses classes) {
     LoadedTarget build = loadBuild(bundle, level, classes);
     try {
-      checkClaimLevel(bundle, build.target);
+      checkDeclarations(bundle, build.target);
       if (build.workload != null) {
         // Every run needs it, so a failure to load it is an error of the input.
         var unused = build.getSaltedCopy();
@@ -94,9 +94,18 @@ public final class LoadedTarget implements Closeable {
     }
   }
 
-  /** Without decoded messages, the rules about them would pass without having checked anything. */
-  private static void checkClaimLevel(TargetBundle bundle, Target target) {
+  private static void checkDeclarations(TargetBundle bundle, Target target) {
     ClientDeclarations.checkDeclarations(bundle.name(), target);
+    String conflict = target.getProtocolProfile().findConflict();
+    if (conflict != null) {
+      throw new IllegalArgumentException("target '%s': %s".formatted(bundle.name(), conflict));
+    }
+    if (target.getTimeScale() < 1) {
+      throw new IllegalArgumentException(
+          "target '%s' declares the time scale %s; expected at least 1"
+              .formatted(bundle.name(), target.getTimeScale()));
+    }
+    // Without decoded messages, the rules about them would pass without having checked anything.
     if (target.usesSockets()
         && target.getProtocolProfile().claimLevel().includes(ClaimLevel.MESSAGES)) {
       throw new IllegalArgumentException(

@@ -120,6 +120,16 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public int getTimeScale() {
+    return delegate.getTimeScale();
+  }
+
+  @Override
+  public boolean keepsOwnSnapshots() {
+    return delegate.keepsOwnSnapshots();
+  }
+
+  @Override
   public String getFileRole(String path) {
     return delegate.getFileRole(path);
   }

@@ -52,6 +52,26 @@ public interface TargetDeclarations {
         && loader.simulatesSockets();
   }
 
+  /**
+   * Returns how many times faster than a scenario's time the nodes' clocks run, at least 1. {@link
+   * NodeSettings} has the timeouts in the nodes' time. A server with fixed waits of a second
+   * returns 10, so that the default election timeout of 200 ms is 2 s to it.
+   */
+  default int getTimeScale() {
+    return 1;
+  }
+
+  /**
+   * Returns whether the library stores the commands in a state and in snapshots of its own. The
+   * adapter then applies to the {@link KeyValueStateMachine} what the node serves, and reads each
+   * recovered command back as an entry. It marks a snapshot with {@link
+   * KeyValueStateMachine#captureSnapshot()}, and an install with the claims {@code InstallStarted}
+   * and {@code InstallFinished}.
+   */
+  default boolean keepsOwnSnapshots() {
+    return false;
+  }
+
   // Library settings
 
   /**

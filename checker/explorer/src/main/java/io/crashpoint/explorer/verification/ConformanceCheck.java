@@ -8,6 +8,7 @@ import static io.crashpoint.explorer.verification.ExpectedEvent.expectRecovery;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.Target;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
@@ -68,10 +69,16 @@ record ConformanceCheck(
 
   static final String INSTALL_NAME = "snapshot install";
 
-  /** Returns the further checks for a target with {@code capabilities} at {@code level}. */
-  static List<ConformanceCheck> listFeatureChecks(Set<Capability> capabilities, ClaimLevel level) {
+  private static final String SNAPSHOT_SCRIPT =
+      "steps: [{write: 5}, {catch_up: all}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]";
+  private static final String INSTALL_SCRIPT =
+      "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {write: 2}, {heal: all}]";
+
+  /** Returns the further checks of {@code target}. */
+  static List<ConformanceCheck> listFeatureChecks(Target target) {
+    ClaimLevel level = target.getProtocolProfile().claimLevel();
     if (level == ClaimLevel.CLIENTS) {
-      return ClientChecks.listServerChecks(capabilities);
+      return ClientChecks.listServerChecks(target.getCapabilities());
     }
     List<ConformanceCheck> checks = new ArrayList<>();
     checks.add(
@@ -90,34 +97,7 @@ record ConformanceCheck(
                 .withLevel(ClaimLevel.LEADERS),
             expectEvent(
                 Event.LogTruncated.class, "report it before conflicting entries are replaced")));
-    checks.add(
-        createCheck(
-            "snapshot",
-            true,
-            "steps: [{write: 5}, {catch_up: all}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {crash: {nodes: all, kind: process-kill}}, {restart: all}]",
-            expectEvent(
-                Event.SnapshotCaptured.class,
-                "TargetNode.requestSnapshot never led to KeyValueStateMachine.captureSnapshot"),
-            expectEvent(Event.SnapshotSaved.class, "report it when the snapshot is durable"),
-            expectEvent(
-                Event.SnapshotRestored.class,
-                "load the snapshot with KeyValueStateMachine.beginRestore"),
-            expectRecovery(state -> state.snapshot() != null, "a snapshot")));
-    checks.add(
-        createCheck(
-            INSTALL_NAME,
-            true,
-            "steps: [{elect: A}, {isolate: B}, {write: 200}, {snapshot: {nodes: all, optional: true}}, {wait: 1s}, {write: 2}, {heal: all}]",
-            expectMessage(Kind.SNAPSHOT_CHUNK),
-            expectEvent(
-                Event.SnapshotRestored.class,
-                "configure the library to compact 200 entries behind a snapshot, and load a peer's"
-                    + " snapshot with KeyValueStateMachine.beginRestore"),
-            expectEvent(
-                Event.InstallStarted.class,
-                "report it before a recovery could return the peer's snapshot"),
-            expectEvent(
-                Event.InstallFinished.class, "report it when the peer's snapshot is durable")));
+    checks.addAll(target.keepsOwnSnapshots() ? listOwnSnapshotChecks() : listSnapshotChecks());
     if (level.includes(ClaimLevel.VOTERS)) {
       checks.add(
           createCheck(
@@ -137,8 +117,61 @@ record ConformanceCheck(
                   Event.ConfigurationChanged.class,
                   "report it when the membership in force changes")));
     }
-    checks.addAll(listCapabilityChecks(capabilities));
+    checks.addAll(listCapabilityChecks(target.getCapabilities()));
     return checks;
+  }
+
+  private static List<ConformanceCheck> listSnapshotChecks() {
+    return List.of(
+        createCheck(
+            "snapshot",
+            true,
+            SNAPSHOT_SCRIPT,
+            expectEvent(
+                Event.SnapshotCaptured.class,
+                "TargetNode.requestSnapshot never led to KeyValueStateMachine.captureSnapshot"),
+            expectEvent(Event.SnapshotSaved.class, "report it when the snapshot is durable"),
+            expectEvent(
+                Event.SnapshotRestored.class,
+                "load the snapshot with KeyValueStateMachine.beginRestore"),
+            expectRecovery(state -> state.snapshot() != null, "a snapshot")),
+        createCheck(
+            INSTALL_NAME,
+            true,
+            INSTALL_SCRIPT,
+            expectMessage(Kind.SNAPSHOT_CHUNK),
+            expectEvent(
+                Event.SnapshotRestored.class,
+                "configure the library to compact 200 entries behind a snapshot, and load a peer's"
+                    + " snapshot with KeyValueStateMachine.beginRestore"),
+            expectEvent(
+                Event.InstallStarted.class,
+                "report it before a recovery could return the peer's snapshot"),
+            expectEvent(
+                Event.InstallFinished.class, "report it when the peer's snapshot is durable")));
+  }
+
+  private static List<ConformanceCheck> listOwnSnapshotChecks() {
+    return List.of(
+        createCheck(
+            "snapshot",
+            true,
+            SNAPSHOT_SCRIPT,
+            expectEvent(
+                Event.SnapshotCaptured.class,
+                "call KeyValueStateMachine.captureSnapshot when TargetNode.requestSnapshot has led to a snapshot"),
+            expectRecovery(
+                state -> !state.entries().isEmpty(), "the snapshot's commands as entries")),
+        createCheck(
+            INSTALL_NAME,
+            true,
+            INSTALL_SCRIPT,
+            expectEvent(
+                    Event.InstallStarted.class,
+                    "configure the library to send a snapshot to a node that lacks 200 entries, and report its arrival")
+                .withLevel(ClaimLevel.STATE_MACHINE),
+            expectEvent(Event.InstallFinished.class, "report it when the node serves that snapshot")
+                .withLevel(ClaimLevel.STATE_MACHINE)));
   }
 
   private static List<ConformanceCheck> listCapabilityChecks(Set<Capability> capabilities) {

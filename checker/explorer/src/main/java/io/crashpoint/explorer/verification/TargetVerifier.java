@@ -98,8 +98,7 @@ public final class TargetVerifier {
         || !runConformanceCheck(ConformanceCheck.REPLICATION)) {
       return;
     }
-    ConformanceCheck.listFeatureChecks(target.getTarget().getCapabilities(), getClaimLevel())
-        .forEach(this::runConformanceCheck);
+    ConformanceCheck.listFeatureChecks(target.getTarget()).forEach(this::runConformanceCheck);
     if (target.getTarget().hasClients()) {
       ClientChecks.listOperationChecks().forEach(this::runConformanceCheck);
     }

@@ -161,6 +161,18 @@ final class AppliedHistory {
     return command == null ? 0 : command.commandHash();
   }
 
+  /**
+   * Returns the hashes of the commands known to be saved in ({@code fromIndex}, {@code toIndex}].
+   */
+  NavigableMap<Long, Long> getCommandHashes(long fromIndex, long toIndex) {
+    NavigableMap<Long, Long> hashes =
+        new TreeMap<>(acknowledgedCommands.subMap(fromIndex, false, toIndex, true));
+    commands
+        .subMap(fromIndex, false, toIndex, true)
+        .forEach((index, command) -> hashes.put(index, command.commandHash()));
+    return hashes;
+  }
+
   /** Returns the last configuration at or below {@code index}, with its index. */
   Map.Entry<Long, Configuration> getConfiguration(long index) {
     return Objects.requireNonNull(configurations.floorEntry(Math.max(0, index)));

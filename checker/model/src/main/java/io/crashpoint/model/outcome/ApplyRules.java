@@ -12,6 +12,7 @@ import io.crashpoint.model.state.Model;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.ProtocolProfile.ConfigurationEffect;
 import io.crashpoint.trace.StateDigest;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +108,9 @@ final class ApplyRules {
     }
     history.raiseSavedIndex(event.index());
     node.configuration = actual;
-    node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
+    if (model.profile.configurationEffect() != ConfigurationEffect.ON_DISCOVERY) {
+      node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
+    }
   }
 
   /** A library may acknowledge a write before any node applies it. */

@@ -117,6 +117,8 @@ public final class OutcomeModel {
       node.apply.captures.add(captured.state());
     } else if (event instanceof Event.SnapshotSaved saved) {
       applyRules.checkSaved(node, saved.snapshot().index());
+    } else if (event instanceof Event.InstallStarted install) {
+      node.apply.installIndex = install.snapshot().index();
     } else if (event instanceof Event.SnapshotRestored restored) {
       applyRules.checkRestored(node, restored.state());
     } else if (event instanceof Event.BecameLeader leader && level.includes(ClaimLevel.LEADERS)) {

@@ -22,6 +22,9 @@ public final class ApplyState {
   /** Kept only when the log is not reported: whether a snapshot chunk awaits its restore. */
   public boolean installing;
 
+  /** Kept only when the log is not reported: the index of the last install that was claimed. */
+  public long installIndex;
+
   /** Every configuration through this index has been applied, before a later command. */
   public long configurationIndex;
 

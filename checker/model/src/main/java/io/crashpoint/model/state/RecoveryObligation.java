@@ -41,6 +41,7 @@ public final class RecoveryObligation {
   public final Entry durable;
 
   public final long appliedIndex;
+  public final long installIndex;
   public final Entry snapshot;
   public final @Nullable Entry lastInstall;
 
@@ -59,6 +60,7 @@ public final class RecoveryObligation {
     acknowledgement = promises.acknowledgement;
     acknowledgedSnapshotIndex = promises.snapshotIndex;
     appliedIndex = state.apply.progressIndex;
+    installIndex = state.apply.installIndex;
     tip = state.log.tip;
     otherHistories = promises.otherHistories;
     requestedVotes = promises.requestedVotes;

@@ -36,6 +36,10 @@ final class ScriptResolver {
    * @throws ConfigException if {@code target} cannot change that setting to that value
    */
   static Step resolveStep(Step step, Profile profile, Target target) {
+    if (step instanceof Step.Redeliver redeliver && target.usesSockets()) {
+      // TCP delivers nothing twice, so a script for any target gets what generated steps do.
+      return new Step.ResetConnections(redeliver.nodes(), 0);
+    }
     if (!(step instanceof Step.Reconfigure change)) {
       return step;
     }

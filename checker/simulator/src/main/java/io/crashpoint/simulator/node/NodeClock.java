@@ -18,7 +18,8 @@ record NodeClock(long offsetMillis, long ratePercent) {
     return new NodeClock(
         context.getSetting(EnvironmentSettings.CLOCK_ORIGIN)
             + random.drawBetween(0, maxOffsetMillis),
-        100 + random.drawBetween(-skewPercent, skewPercent));
+        (100 + random.drawBetween(-skewPercent, skewPercent))
+            * context.target().getTarget().getTimeScale());
   }
 
   /** Returns what the clock shows at the virtual time {@code nowMicros}. */

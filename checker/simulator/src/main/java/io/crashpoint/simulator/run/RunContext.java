@@ -12,6 +12,7 @@ import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import java.time.Duration;
@@ -103,6 +104,18 @@ public record RunContext(
 
   public ClaimLevel getClaimLevel() {
     return target.getTarget().getProtocolProfile().claimLevel();
+  }
+
+  /** Returns a node's settings, whose timeouts are in the time of its own clock. */
+  public NodeSettings createNodeSettings() {
+    NodeSettings unscaled = scenario.settings().createNodeSettings(scenario.library());
+    int timeScale = target.getTarget().getTimeScale();
+    return new NodeSettings(
+        unscaled.electionTimeoutMillis() * timeScale,
+        unscaled.heartbeatIntervalMillis() * timeScale,
+        unscaled.snapshotChunkBytes(),
+        unscaled.snapshotIntervalEntries(),
+        unscaled.library());
   }
 
   public long getMicros(Setting<Duration> setting) {

@@ -30,6 +30,7 @@ import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -234,11 +235,15 @@ final class FaultCycle {
   /** Some operations are reads, which save no entry. */
   private @Nullable String saveEntries(long entryCount, int stepIndex) {
     TraceValidator validator = group.getValidator();
-    long expectedIndex = validator.getSavedIndex() + entryCount;
+    LongSupplier savedCount =
+        context.target().getTarget().getProtocolProfile().indexGaps()
+            ? validator::getSavedCommandCount
+            : validator::getSavedIndex;
+    long expectedCount = savedCount.getAsLong() + entryCount;
     for (int attempt = 0; attempt < MAX_WRITE_STEP_COUNT; attempt++) {
       String cause =
-          dispatcher.runStep(new Step.Write(expectedIndex - validator.getSavedIndex()), stepIndex);
-      if (cause != null || validator.getSavedIndex() >= expectedIndex) {
+          dispatcher.runStep(new Step.Write(expectedCount - savedCount.getAsLong()), stepIndex);
+      if (cause != null || savedCount.getAsLong() >= expectedCount) {
         return cause;
       }
     }

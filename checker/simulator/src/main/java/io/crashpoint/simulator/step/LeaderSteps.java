@@ -65,6 +65,9 @@ final class LeaderSteps {
               if (!isElected(candidates, minimumTerm)) {
                 boolean firstElection = group.getHighestLeaderTerm() == 0;
                 steerElection(candidates);
+                if (usesSockets() && !isElected(candidates, 0)) {
+                  electOverRank(candidates);
+                }
                 if (firstElection && monitor.isRetrying()) {
                   queue.runUntil(this::isFirstEntryCommitted, context.getElectionTimeouts(1));
                 }
@@ -81,6 +84,43 @@ final class LeaderSteps {
             && electByLongerLog(candidates)
         ? null
         : cause;
+  }
+
+  private boolean usesSockets() {
+    return context.target().getTarget().usesSockets();
+  }
+
+  /**
+   * Among equal logs, a server may always prefer the same node, and a byte stream has no votes to
+   * drop. So only the candidates get one more write, and the leader stays out of the election.
+   */
+  private void electOverRank(long candidates) {
+    group.waitForLeader();
+    // The other nodes first join the leader, so that their logs are equal.
+    queue.advanceTime(context.getElectionTimeouts(1));
+    ClusterNode leader = group.getLeader();
+    if (leader == null || isElected(candidates, 0) || queue.isHalted()) {
+      return;
+    }
+    long previousTerm = group.getHighestLeaderTerm();
+    TcpTransport tcp = cluster.getNetwork().getTcp();
+    tcp.setDropFilter(
+        (sender, receiver) -> sender == leader.getId() && !NodeSet.contains(candidates, receiver));
+    clients.writeOnce(leader, 0, success -> {});
+    queue.advanceTime(context.getElectionTimeouts(1) / 2);
+    BooleanSupplier elected = () -> group.getHighestLeaderTerm() > previousTerm;
+    // The others time out first, and must not elect one of them before a candidate competes.
+    tcp.setDropFilter(
+        (sender, receiver) ->
+            sender == leader.getId() || !involvesCandidate(candidates, sender, receiver));
+    queue.runUntil(elected, context.getElectionTimeouts(2));
+    tcp.setDropFilter((sender, receiver) -> sender == leader.getId());
+    queue.runUntil(elected, context.getElectionTimeouts(8));
+    tcp.setDropFilter(TcpTransport.LinkFilter.NONE);
+  }
+
+  private static boolean involvesCandidate(long candidates, int sender, int receiver) {
+    return NodeSet.contains(candidates, sender) || NodeSet.contains(candidates, receiver);
   }
 
   /** Among equal logs, a coordinator may appoint the same node in every election. */
@@ -199,8 +239,7 @@ final class LeaderSteps {
     tcp.setDropFilter(
         (sender, receiver) ->
             isSilencedLeader(sender, previousTerm)
-                || !(NodeSet.contains(candidates, sender)
-                    || NodeSet.contains(candidates, receiver)));
+                || !involvesCandidate(candidates, sender, receiver));
     queue.runUntil(
         () -> group.getHighestLeaderTerm() > previousTerm, context.getElectionTimeouts(8));
     tcp.setDropFilter(TcpTransport.LinkFilter.NONE);

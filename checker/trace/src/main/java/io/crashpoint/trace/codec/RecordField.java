@@ -26,7 +26,7 @@ record RecordField(
     Object absentValue =
         switch (name) {
           case "voted_for" -> NodeSet.NO_NODE;
-          case "ordered_message_ids" -> false;
+          case "ordered_message_ids", "index_gaps" -> false;
           case "leader_election" -> ProtocolProfile.LeaderElection.BY_VOTES;
           case "claim_level" -> ClaimLevel.LOG;
           default -> null;

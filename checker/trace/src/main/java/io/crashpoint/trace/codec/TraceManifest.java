@@ -75,7 +75,12 @@ public record TraceManifest(
                 + LATEST_VERSION);
       }
       ((ObjectNode) json).remove("version");
-      return (TraceManifest) TYPE.readJson(json);
+      TraceManifest manifest = (TraceManifest) TYPE.readJson(json);
+      String conflict = manifest.profile().findConflict();
+      if (conflict != null) {
+        throw new IllegalArgumentException(conflict);
+      }
+      return manifest;
     } catch (JsonProcessingException exception) {
       throw new TraceFormatException(
           file + ":" + (exception.getLocation() == null ? 1 : exception.getLocation().getLineNr()),
