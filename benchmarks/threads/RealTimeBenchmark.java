@@ -132,6 +132,7 @@ public final class RealTimeBenchmark {
     Map<String, Object> answers =
         Map.of(
             "getNodeId", nodeId,
+            "getClusterNumber", 0,
             "getSettings", new NodeSettings(200, 50, 1024, 0, library),
             "getInitialConfiguration", new Configuration((1 << NODE_COUNT) - 1, 0, 0),
             "getDataDirectory", Files.createDirectories(directory.resolve("node" + nodeId)),

@@ -57,6 +57,10 @@ class RuleCoverageIT {
             {crash: {nodes: B, kind: process-kill, at_call: 2, downtime: 1s}}, {write: 1}, {wait: 200ms},
             {limit_disk: {nodes: B, duration: 1s}}, {wait: 3s}]
           """,
+          """
+          steps: [{elect: A}, {write: 5}, back_up, {crash: all}, {elect: B}, {write: 3},
+            {restore: {survivors: all}}, {wait: 50ms}, deliver_old, {write: 3}, {return_old_disk: B}]
+          """,
           "steps: [{elect: A}, start_cycle, {write: 5}, repeat_cycle]",
           "snapshot: {interval: 10}, steps: [{elect: A}, start_cycle, {write: 5}, {repeat_cycle: {compact: false}}]");
 

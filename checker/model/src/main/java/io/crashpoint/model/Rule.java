@@ -25,6 +25,14 @@ public enum Rule {
   ACKNOWLEDGED_BEFORE_DURABLE(
       Severity.DATA_LOSS,
       "A node acknowledges only entries that it holds durably, in a durable term."),
+  WRONG_RESTORE(
+      Severity.DATA_LOSS,
+      "A restored cluster has its new voters and exactly one state, with every write that preceded the backup."),
+  BACKUP_LOST(
+      Severity.DATA_LOSS, "A saved backup survives a power loss and an interrupted later backup."),
+  EARLIER_CLUSTER_EFFECT(
+      Severity.INCONSISTENCY,
+      "No message or directory of an earlier cluster affects a restored one."),
   INCOHERENT_RECOVERY(
       Severity.INCONSISTENCY,
       "A restarted node's snapshot, log and state machine describe one history that it held."),
@@ -82,6 +90,9 @@ public enum Rule {
       Severity.UNAVAILABILITY, "A node restarts from every disk state that a crash can leave."),
   NODE_FAILED(
       Severity.UNAVAILABILITY, "A node throws or stops only after an I/O error or corruption."),
+  BACKUP_TOOL_FAILED(
+      Severity.UNAVAILABILITY,
+      "A backup, export or restore succeeds when it is repeated without a fault, and an export changes no directory."),
   NODE_HUNG(Severity.UNAVAILABILITY, "Every task of a node terminates."),
   NO_PROGRESS(
       Severity.UNAVAILABILITY,

@@ -20,7 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class RuleTest {
   static Stream<RuleCase> listCases() {
-    return Stream.concat(ProtocolCases.listCases(), StateCases.listCases());
+    return Stream.of(ProtocolCases.listCases(), StateCases.listCases(), RestoreCases.listCases())
+        .flatMap(cases -> cases);
   }
 
   @ParameterizedTest

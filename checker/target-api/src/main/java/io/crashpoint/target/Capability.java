@@ -51,6 +51,12 @@ public enum Capability {
   DISK_ROLLBACK_RECOVERY,
 
   /**
+   * Those two hold for several disks, if their nodes are a minority of every voter set in force
+   * since the oldest of their copies. Otherwise a run loses one disk.
+   */
+  MINORITY_DISK_LOSS,
+
+  /**
    * {@link Target#formatNode} syncs all that it writes. Whatever it leaves unsynced, such as the
    * name of a new directory, can then be lost in a later power loss.
    */

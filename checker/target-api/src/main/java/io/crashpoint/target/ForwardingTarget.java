@@ -1,6 +1,7 @@
 package io.crashpoint.target;
 
 import io.crashpoint.target.client.TargetClient;
+import io.crashpoint.target.optional.BackupTools;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
@@ -143,5 +144,10 @@ public abstract class ForwardingTarget implements Target {
   @Override
   public TargetNode startNode(NodeEnvironment environment) throws IOException {
     return delegate.startNode(environment);
+  }
+
+  @Override
+  public @Nullable BackupTools getBackupTools() {
+    return delegate.getBackupTools();
   }
 }

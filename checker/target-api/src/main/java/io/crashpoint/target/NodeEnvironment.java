@@ -12,6 +12,11 @@ public interface NodeEnvironment extends ProcessEnvironment, MessageSender {
    */
   Configuration getInitialConfiguration();
 
+  /** Returns 0 in a run's first cluster, and one more in each that a restore creates. */
+  default int getClusterNumber() {
+    return 0;
+  }
+
   /** Returns the node's existing data directory. Every call on its file system is a crash point. */
   Path getDataDirectory();
 

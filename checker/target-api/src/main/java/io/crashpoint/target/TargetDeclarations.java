@@ -3,6 +3,7 @@ package io.crashpoint.target;
 import io.crashpoint.target.internal.DefaultFileRole;
 import io.crashpoint.target.internal.LibraryConstants;
 import io.crashpoint.target.internal.SocketInterception;
+import io.crashpoint.target.optional.BackupTools;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -70,6 +71,11 @@ public interface TargetDeclarations {
    */
   default boolean keepsOwnSnapshots() {
     return false;
+  }
+
+  /** Returns the library's tools for a backup and a restore, or null if it has none. */
+  default @Nullable BackupTools getBackupTools() {
+    return null;
   }
 
   // Library settings

@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.optional.BackupSource;
 import io.crashpoint.target.optional.CleanStop;
 import io.crashpoint.target.optional.MembershipOperations;
 import io.crashpoint.target.optional.MessageReceiver;
@@ -9,7 +10,7 @@ import io.crashpoint.target.optional.MessageReceiver;
  * may be called at any time, during recovery too; the library decides what to refuse. Each call is
  * made as a task of {@link NodeEnvironment#getProtocolExecutor}.
  */
-public interface TargetNode extends MessageReceiver, MembershipOperations, CleanStop {
+public interface TargetNode extends MessageReceiver, MembershipOperations, CleanStop, BackupSource {
   /**
    * Proposes {@code command}; {@code callback} succeeds, with the entry's index, when the library
    * reports it saved.

@@ -17,7 +17,13 @@ public sealed interface Event {
     /** The recorder cannot tell. */
     UNKNOWN,
     /** An older copy, which the node cannot tell from its own disk. */
-    ROLLED_BACK
+    ROLLED_BACK,
+    /**
+     * What the restore or formatting wrote for the cluster of the latest {@link ClusterRestored}.
+     */
+    RESTORED,
+    /** The disk that the node had in the earlier cluster. */
+    EARLIER_CLUSTER
   }
 
   /** Fact: the incarnation was killed, exited after a requested stop, or lost power. */
@@ -57,14 +63,20 @@ public sealed interface Event {
      */
     REMOVED_MEMBER,
     /** The node wrote, sent or called its state machine after its clean stop had completed. */
-    ACTIVE_AFTER_STOP;
+    ACTIVE_AFTER_STOP,
+    /** A backup tool failed without a fault, or changed a directory that it exported. */
+    TOOL_FAILED,
+    /** A power loss, or an interrupted later backup, destroyed a backup that was reported saved. */
+    BACKUP_LOST;
 
     /** Returns whether a fault or a mask can make such a failure legal. */
     public boolean isExemptible() {
       return this != HUNG
           && this != DIVERGED
           && this != REMOVED_MEMBER
-          && this != ACTIVE_AFTER_STOP;
+          && this != ACTIVE_AFTER_STOP
+          && this != TOOL_FAILED
+          && this != BACKUP_LOST;
     }
   }
 
@@ -147,6 +159,28 @@ public sealed interface Event {
    * snapshot.
    */
   record SnapshotRestored(StateDigest state, long byteCount) implements Event {}
+
+  /** Fact: an operator acted. Any node may record that, also after its incarnation has ended. */
+  sealed interface OperatorAction extends Event {}
+
+  /**
+   * A backup was requested.
+   *
+   * @param exported whether it reads the current directories of a stopped quorum
+   */
+  record BackupStarted(boolean exported) implements OperatorAction {}
+
+  /** The backup of the latest {@link BackupStarted} was reported saved, and replaces any other. */
+  record BackupSaved() implements OperatorAction {}
+
+  /**
+   * A new cluster was created from the saved backup. Each later event belongs to it, and each of
+   * its nodes begins with another incarnation.
+   */
+  record ClusterRestored(Configuration configuration) implements OperatorAction {}
+
+  /** Fact: a message of the earlier cluster was handed to the library. */
+  record ForeignMessageReceived(int sender, Message message) implements Event {}
 
   /** Recovery finished, and the harness read {@code state} back. */
   record Recovered(RecoveredState state) implements Event {}

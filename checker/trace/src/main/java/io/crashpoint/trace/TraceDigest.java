@@ -96,6 +96,14 @@ public final class TraceDigest implements EventSink {
       return mix(28, hashSnapshot(started.snapshot()));
     } else if (event instanceof Event.InstallFinished finished) {
       return mix(mix(29, hashSnapshot(finished.snapshot())), finished.lastIndex());
+    } else if (event instanceof Event.BackupStarted started) {
+      return started.exported() ? 50 : 51;
+    } else if (event instanceof Event.BackupSaved) {
+      return 52;
+    } else if (event instanceof Event.ClusterRestored restored) {
+      return mix(53, hashConfiguration(restored.configuration()));
+    } else if (event instanceof Event.ForeignMessageReceived received) {
+      return mix(mix(54, received.sender()), hashMessage(received.message()));
     }
     throw new IllegalArgumentException("event has no digest encoding: " + event);
   }

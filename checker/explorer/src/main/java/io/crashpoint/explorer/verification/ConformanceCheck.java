@@ -9,6 +9,7 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.optional.BackupTools;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A scenario that uses one feature, with the events that must show it, in causal order.
@@ -222,6 +224,30 @@ record ConformanceCheck(
                   ClaimLevel.VOTERS)));
     }
     return checks;
+  }
+
+  /** Returns a check for each way in which {@code tools} save a backup. */
+  static List<ConformanceCheck> listRestoreChecks(@Nullable BackupTools tools) {
+    List<ConformanceCheck> checks = new ArrayList<>();
+    if (tools != null && tools.getFeatures().contains(BackupTools.Feature.EXPORT)) {
+      checks.add(createRestoreCheck("export", "export"));
+    }
+    // Tools with neither feature fail this check, which names the missing one.
+    if (tools != null
+        && (checks.isEmpty() || tools.getFeatures().contains(BackupTools.Feature.ONLINE_BACKUP))) {
+      checks.add(createRestoreCheck("online backup", "back_up"));
+    }
+    return checks;
+  }
+
+  private static ConformanceCheck createRestoreCheck(String name, String backupStep) {
+    return createCheck(
+        name + " and restore",
+        false,
+        "steps: [{write: 5}, %s, {write: 2}, {restore: [A, B, D]}, {write: 2}, {crash: all}]"
+            .formatted(backupStep),
+        expectEvent(Event.BackupSaved.class, "the backup tools saved no " + name),
+        expectEvent(Event.ClusterRestored.class, "BackupTools.restoreNode did not return"));
   }
 
   private static boolean isAcknowledgement(Message message) {

@@ -102,6 +102,8 @@ public final class TargetVerifier {
     if (target.getTarget().hasClients()) {
       ClientChecks.listOperationChecks().forEach(this::runConformanceCheck);
     }
+    ConformanceCheck.listRestoreChecks(target.getTarget().getBackupTools())
+        .forEach(this::runConformanceCheck);
     if (runCheck("recovery from the disk alone", this::findProbeProblem)) {
       runCheck("setting choices", this::findSettingProblem);
     }

@@ -31,6 +31,7 @@ final class UnusedDeclarations {
                 Map.entry("getChangeableSettings", target.getChangeableSettings().isEmpty()),
                 Map.entry("getSizeLimits", target.getSizeLimits().equals(SizeLimits.UNDECLARED)),
                 Map.entry("getPayloadCodec", target.getPayloadCodec() == null),
+                Map.entry("getBackupTools", target.getBackupTools() == null),
                 Map.entry("getLogRetention", target.getLogRetention(settings) == null),
                 Map.entry("getFileLimits", target.getFileLimits(settings).isEmpty()),
                 Map.entry(

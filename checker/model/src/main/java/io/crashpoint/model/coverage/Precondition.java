@@ -59,6 +59,10 @@ public enum Precondition {
       ClaimLevel.STATE_MACHINE, "a recovery after an acknowledged snapshot request"),
   RECOVERY_AFTER_VOTE(ClaimLevel.MESSAGES, "a recovery after a vote"),
   RECOVERY_AFTER_VOTER_CHANGE(ClaimLevel.VOTERS, "a recovery of changed voters"),
+  RESTORED_CLUSTER(ClaimLevel.STATE_MACHINE, "a recovery of what a restore wrote"),
+  RESTORED_VOTERS(ClaimLevel.VOTERS, "a recovery of the voters that a restore wrote"),
+  FOREIGN_TERM(ClaimLevel.LOG, "a message with a higher term from an earlier cluster"),
+  FOREIGN_DIRECTORY(ClaimLevel.STATE_MACHINE, "a start on the directory of an earlier cluster"),
 
   // The simulator's checks, which end an incarnation with a failure.
   WORKLOAD_REPLAY(Rule.WRONG_WORKLOAD_STATE, "a comparison of a workload's state with its replay"),
@@ -97,6 +101,8 @@ public enum Precondition {
   CHANGE_BESIDE_LEARNER(
       Rule.UNREQUESTED_REMOVAL, "a saved voter change beside a learner that no request removed"),
   LEARNER_REQUEST_FOR_VOTER(Rule.UNREQUESTED_REMOVAL, "a request to add a voter as a learner"),
+  SAVED_BACKUP(Rule.BACKUP_LOST, "a power loss after a saved backup"),
+  TOOL_CALL(Rule.BACKUP_TOOL_FAILED, "a call of a backup tool without a fault"),
   FAULT_CYCLE(Rule.RESOURCE_LEAK, "a repeated fault cycle"),
   BOUNDED_LOG(Rule.RESOURCE_LEAK, "a repeated fault cycle with automatic snapshots");
 

@@ -7,7 +7,9 @@ import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -143,6 +145,12 @@ final class AppliedHistory {
     return entry == null
         ? Objects.requireNonNull(formattedStates.floorEntry(Math.max(0, index))).getValue()
         : new StateDigest(entry.getKey(), entry.getValue().stateDigest(), true);
+  }
+
+  List<StateDigest> listStates() {
+    List<StateDigest> states = new ArrayList<>(formattedStates.values());
+    commands.keySet().forEach(index -> states.add(getState(index)));
+    return states;
   }
 
   boolean isSaved(StateDigest state) {

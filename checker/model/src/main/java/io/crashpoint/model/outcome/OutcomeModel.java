@@ -21,6 +21,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +152,7 @@ public final class OutcomeModel {
   }
 
   private void checkRecovered(NodeState node, RecoveredState state) {
-    if (node.disk.formatted && node.incarnation == 1) {
+    if (node.isAtFirstRecovery()) {
       history.recordFormatted(state);
     }
     RecoveryObligation obligation = new RecoveryObligation(model, node);
@@ -249,5 +250,10 @@ public final class OutcomeModel {
 
   public long getLastSavedCommandIndex() {
     return history.getLastState().lastCommandIndex();
+  }
+
+  /** Returns the state after each saved command whose state is known, the empty one included. */
+  public List<StateDigest> listSavedStates() {
+    return history.listStates();
   }
 }

@@ -102,7 +102,7 @@ public final class LifecycleRules {
     RecoveredHistory recovered =
         RecoveredHistory.locateState(history, state, node.disk.formatted || !model.complete);
     Entry tip = recovered.tip();
-    if (node.disk.formatted && node.incarnation == 1) {
+    if (node.isAtFirstRecovery()) {
       history.recordInitialLog(tip);
     }
     Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), history.root);
@@ -228,6 +228,8 @@ public final class LifecycleRules {
       case DIVERGED -> SubCase.DIVERGED;
       case REMOVED_MEMBER -> SubCase.REMOVED_MEMBER;
       case ACTIVE_AFTER_STOP -> SubCase.ACTIVE_AFTER_STOP;
+      case TOOL_FAILED -> SubCase.TOOL_FAILED;
+      case BACKUP_LOST -> SubCase.BACKUP_LOST;
     };
   }
 }

@@ -9,6 +9,12 @@ public final class DiskOriginState {
   /** Whether the disk is as formatting left it. */
   public boolean formatted = true;
 
+  /** Whether the disk is the node's first in a restored cluster. */
+  public boolean restored;
+
+  /** Whether the disk is one of an earlier cluster, and no recovery has finished on it. */
+  public boolean foreign;
+
   /** Whether the disk was replaced and no recovery has finished since. */
   public boolean replaced;
 

@@ -277,6 +277,14 @@ public final class History {
     }
   }
 
+  /** Returns the entries of every branch that continues the saved history. */
+  public List<Entry> listUnsavedEntries() {
+    return terms.tailMap(saved.term.number).values().stream()
+        .flatMap(term -> term.entries.listEntriesFrom(saved.index + 1).stream())
+        .filter(saved::isPrefixOf)
+        .toList();
+  }
+
   /** Returns every node that a configuration of the saved history names. */
   public long getMembers() {
     long members = 0;

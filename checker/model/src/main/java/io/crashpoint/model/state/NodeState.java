@@ -64,6 +64,11 @@ public final class NodeState {
     gap = new GapState(root);
   }
 
+  /** Returns whether a recovery now returns what formatting or a restore wrote. */
+  public boolean isAtFirstRecovery() {
+    return disk.formatted && (incarnation == 1 || disk.restored);
+  }
+
   public void raiseTerm(long newTerm) {
     counters.participated = true;
     if (newTerm > term) {

@@ -14,6 +14,9 @@ public final class RecoveryObligation {
   public final boolean diskReplaced;
   public final boolean joining;
 
+  /** Whether the disk is one of an earlier cluster, which a recovery may refuse. */
+  public final boolean foreignDisk;
+
   /** The lower bounds. */
   public final Entry owed;
 
@@ -54,6 +57,7 @@ public final class RecoveryObligation {
     formatted = state.disk.formatted;
     diskReplaced = state.disk.replaced;
     joining = state.joining;
+    foreignDisk = state.disk.foreign;
     owed = promises.owed;
     acknowledged = promises.acknowledged;
     vote = promises.vote;

@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderedValidator implements EventSink {
   private final TraceManifest manifest;
-  private final TraceValidator validator;
+  private TraceValidator validator;
+  private final TraceValidator firstValidator;
   private final Set<Long> sentMessageIds = new HashSet<>();
 
   /**
@@ -53,6 +54,7 @@ public final class OrderedValidator implements EventSink {
   public OrderedValidator(TraceManifest manifest) {
     this.manifest = manifest;
     validator = new TraceValidator(manifest.profile(), manifest.initialConfiguration(), true);
+    firstValidator = validator;
   }
 
   @Override
@@ -77,6 +79,7 @@ public final class OrderedValidator implements EventSink {
     boolean validBeforeEvent = !positionSkipped && validator.getFirstViolation() == null;
     Promises promises = state.promises;
     validator.accept(node, incarnation, sequence, event);
+    validator = validator.getNewestValidator();
     Violation violation = validator.getFirstViolation();
     if (validBeforeEvent
         && violation != null
@@ -119,7 +122,7 @@ public final class OrderedValidator implements EventSink {
 
   /** {@code source} supplies the events again, if one pass cannot decide them. */
   public ValidationResult finishTrace(UnorderedValidator.TraceSource source) throws IOException {
-    ValidationResult ordered = validator.finishTrace();
+    ValidationResult ordered = firstValidator.finishTrace();
     if (!mayLackEvents() && (validator.isComplete() || ordered.verdict() == Verdict.VIOLATION)) {
       return ordered;
     }

@@ -12,6 +12,7 @@ import io.crashpoint.model.linearizability.ClientHistoryRules;
 import io.crashpoint.model.outcome.OutcomeModel;
 import io.crashpoint.model.partial.GapTracker;
 import io.crashpoint.model.partial.TraceCoverage;
+import io.crashpoint.model.restore.RestoreRules;
 import io.crashpoint.model.rules.ElectionRules;
 import io.crashpoint.model.rules.LifecycleRules;
 import io.crashpoint.model.rules.RecoveredHistory;
@@ -45,7 +46,11 @@ public final class TraceValidator implements EventSink {
   private final RefusalRules refusals = new RefusalRules();
   private final ClientHistoryRules clientHistory;
   private final @Nullable NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
-  private final List<Violation> violations = new ArrayList<>();
+  private final List<Violation> violations;
+  private final RestoreRules restoreRules;
+
+  /** Receives the events after a restore. */
+  private @Nullable TraceValidator successor;
 
   /** Replaces the rules that need the log; null at {@link ClaimLevel#LOG}. */
   private final @Nullable OutcomeModel outcomes;
@@ -68,12 +73,32 @@ public final class TraceValidator implements EventSink {
   }
 
   public TraceValidator(Model model) {
+    this(model, null);
+  }
+
+  /** A restored cluster continues the results, and the nodes' positions, of {@code earlier}. */
+  private TraceValidator(Model model, @Nullable TraceValidator earlier) {
     this.model = model;
     clientHistory = new ClientHistoryRules(model);
     outcomes =
         model.profile.claimLevel() == ClaimLevel.LOG
             ? null
             : new OutcomeModel(model, clientHistory);
+    violations = earlier == null ? new ArrayList<>() : earlier.violations;
+    restoreRules = new RestoreRules(model, outcomes, earlier == null ? null : earlier.restoreRules);
+    if (earlier != null) {
+      earlier.getPreconditions().forEach(model::recordPrecondition);
+      model.undecidedReasons.addAll(earlier.model.undecidedReasons);
+      for (int id = 0; id < nodes.length; id++) {
+        getNode(id).incarnation = earlier.getNode(id).incarnation;
+        getNode(id).sequence = earlier.getNode(id).sequence;
+      }
+    }
+  }
+
+  /** Returns the validator of the trace's newest cluster: this one, unless a restore followed. */
+  public TraceValidator getNewestValidator() {
+    return successor == null ? this : successor.getNewestValidator();
   }
 
   public NodeState getNode(int id) {
@@ -90,7 +115,15 @@ public final class TraceValidator implements EventSink {
 
   @Override
   public void accept(int node, int incarnation, long sequence, Event event) {
-    NodeState state = getNode(node);
+    if (successor != null) {
+      successor.accept(node, incarnation, sequence, event);
+    } else {
+      NodeState state = getNode(node);
+      acceptEvent(state, incarnation, sequence, restoreRules.translateEvent(state, event));
+    }
+  }
+
+  private void acceptEvent(NodeState state, int incarnation, long sequence, Event event) {
     if (state.phase == NodeState.Phase.DOWN
         && incarnation == state.incarnation
         && (sequence != state.sequence + 1 || !isShutdownEvent(event))) {
@@ -104,18 +137,12 @@ public final class TraceValidator implements EventSink {
 
     model.history.captureRecorded |= event instanceof Event.SnapshotCaptured;
     try {
-      if (event instanceof Event.OperationStarted request) {
-        clientHistory.recordRequest(request);
-      } else if (event instanceof Event.OperationEnded response) {
-        clientHistory.checkResponse(state, response);
-      } else if (outcomes == null) {
-        EventDispatcher.dispatchEvent(model, state, event);
-      } else if (model.complete) {
-        outcomes.checkEvent(state, event);
-      }
-      refusals.checkEvent(model, state, event);
-      if (event instanceof Event.SnapshotAcknowledged acknowledged) {
-        SnapshotRules.recordAcknowledgement(state, acknowledged.index());
+      if (event instanceof Event.OperatorAction action) {
+        recordAction(action);
+      } else if (restoreRules.isClusterRestored()) {
+        restoreRules.checkEvent(state, event, () -> checkEvent(state, event));
+      } else {
+        checkEvent(state, event);
       }
     } catch (Model.Rejection rejection) {
       addViolation(rejection.violation);
@@ -126,11 +153,44 @@ public final class TraceValidator implements EventSink {
     }
   }
 
+  private void checkEvent(NodeState state, Event event) {
+    if (event instanceof Event.OperationStarted request) {
+      clientHistory.recordRequest(request);
+    } else if (event instanceof Event.OperationEnded response) {
+      clientHistory.checkResponse(state, response);
+    } else if (outcomes == null) {
+      EventDispatcher.dispatchEvent(model, state, event);
+    } else if (model.complete) {
+      outcomes.checkEvent(state, event);
+    }
+    refusals.checkEvent(model, state, event);
+    if (event instanceof Event.SnapshotAcknowledged acknowledged) {
+      SnapshotRules.recordAcknowledgement(state, acknowledged.index());
+    }
+  }
+
+  private void recordAction(Event.OperatorAction action) {
+    restoreRules.recordAction(action);
+    if (action instanceof Event.ClusterRestored restored) {
+      Configuration voters = restored.configuration();
+      successor =
+          new TraceValidator(
+              new Model(
+                  model.profile,
+                  voters,
+                  new History(voters),
+                  model.complete,
+                  EnumSet.allOf(Rule.class)),
+              this);
+    }
+  }
+
   /** Returns whether a process may record {@code event} while it releases its resources. */
   private static boolean isShutdownEvent(Event event) {
     return event instanceof Event.StorageCalled
         || event instanceof Event.TimerFired
-        || event instanceof Event.ClientFailed;
+        || event instanceof Event.ClientFailed
+        || event instanceof Event.OperatorAction;
   }
 
   private void handleDiscontinuity(NodeState node, int incarnation, long sequence, Event event) {
@@ -223,7 +283,7 @@ public final class TraceValidator implements EventSink {
 
   /** Returns the preconditions that the trace has reached. */
   public Set<Precondition> getPreconditions() {
-    return model.getPreconditions();
+    return successor == null ? model.getPreconditions() : successor.getPreconditions();
   }
 
   public @Nullable Violation getFirstViolation() {
@@ -235,7 +295,8 @@ public final class TraceValidator implements EventSink {
    * shows too little, or if a rule is undecided at one of its events.
    */
   public ValidationResult finishTrace() {
-    return finishTrace(this);
+    ValidationResult result = finishTrace(this);
+    return successor == null ? result : successor.finishTrace();
   }
 
   /** Takes the coverage from {@code recordedPass}, which read no restored event. */

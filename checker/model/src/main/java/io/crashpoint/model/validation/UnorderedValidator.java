@@ -10,6 +10,7 @@ import io.crashpoint.model.partial.CausalOrderCheck;
 import io.crashpoint.model.partial.CommitOriginCheck;
 import io.crashpoint.model.partial.SendRestorer;
 import io.crashpoint.model.partial.VoteOriginCheck;
+import io.crashpoint.model.restore.RestoreRules;
 import io.crashpoint.model.state.History;
 import io.crashpoint.model.state.Model;
 import io.crashpoint.trace.ClaimLevel;
@@ -40,7 +41,25 @@ public final class UnorderedValidator {
 
   private UnorderedValidator() {}
 
+  /** Ends the first pass. Without an order, no event can be assigned to a cluster. */
+  private static final class RestoreFoundException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   public static ValidationResult validateTrace(TraceManifest manifest, TraceSource source)
+      throws IOException {
+    try {
+      return validateCluster(manifest, source);
+    } catch (RestoreFoundException exception) {
+      return new ValidationResult(
+          Verdict.INCONCLUSIVE,
+          List.of(),
+          List.of(),
+          List.of("a trace with a restore needs every event of every node in one order"));
+    }
+  }
+
+  private static ValidationResult validateCluster(TraceManifest manifest, TraceSource source)
       throws IOException {
     History history = new History(manifest.initialConfiguration());
     var restorer = new SendRestorer();
@@ -111,6 +130,9 @@ public final class UnorderedValidator {
     TraceValidator validator = new TraceValidator(createModel(manifest, history));
     source.readEvents(
         (node, incarnation, sequence, event) -> {
+          if (RestoreRules.impliesRestore(event)) {
+            throw new RestoreFoundException();
+          }
           validator.accept(node, incarnation, sequence, event);
           listener.accept(node, incarnation, sequence, event);
         });

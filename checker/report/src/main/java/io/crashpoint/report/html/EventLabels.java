@@ -38,6 +38,8 @@ final class EventLabels {
       return switch (started.diskOrigin()) {
         case REPLACED -> createMajor("state", "disk replaced");
         case ROLLED_BACK -> createMajor("state", "disk rolled back");
+        case RESTORED -> createMajor("state", "in new cluster");
+        case EARLIER_CLUSTER -> createMajor("state", "disk of earlier cluster");
         case RETAINED, UNKNOWN -> new Label("none", "", "started");
       };
     } else if (event instanceof Event.Recovered recovered) {
@@ -46,6 +48,12 @@ final class EventLabels {
           "state",
           state.term() == 0 && state.lastIndex() == 0 ? "" : "recovered " + state.lastIndex(),
           "recovered through index " + state.lastIndex() + " with voters " + state.configuration());
+    } else if (event instanceof Event.BackupStarted started) {
+      return createMajor("snapshot", started.exported() ? "export" : "backup");
+    } else if (event instanceof Event.BackupSaved) {
+      return createMajor("snapshot", "backup saved");
+    } else if (event instanceof Event.ClusterRestored restored) {
+      return createMajor("state", "restore onto " + restored.configuration());
     } else if (event instanceof Event.WriteAcknowledged acknowledged) {
       return new Label(
           "claim", "", "told a client that index " + acknowledged.index() + " is saved");

@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.config;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
@@ -72,6 +73,9 @@ final class StepReader {
         && !crash.isArmedFault()
         && (!crash.kind().isCrash() || crash.phase() != PhaseFilter.ANY)) {
       throw entry.createError("an I/O error, a slow call or a phase needs at_call");
+    }
+    if (step instanceof Step.InterruptTool fault && fault.kind() == FaultKind.SLOW_CALL) {
+      throw entry.createError("expected a crash or an I/O error as kind");
     }
     if (step instanceof Step.ChangeVoters change
         && (change.to().all()

@@ -15,6 +15,11 @@ import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.target.Capability;
+import io.crashpoint.trace.NodeSet;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Generates the step templates in which a voter returns with an empty disk or an older copy of it.
@@ -37,6 +42,10 @@ final class DiskLossGenerator {
    * it.
    */
   void addLostDisk(Nodes voters) {
+    if (drawSeveralDisks(voters)) {
+      addLossOfMinority(voters, Step.LoseDisk::new);
+      return;
+    }
     Nodes node = random.drawNodes(voters, 1);
     if (fullSize || steps.drawOption(SOMETIMES)) {
       if (!fullSize && random.nextBoolean()) {
@@ -59,6 +68,10 @@ final class DiskLossGenerator {
   /** A voter returns with a copy of its disk from any earlier moment. */
   void addRollback(VoterChangeGenerator voterChanges) {
     Nodes voters = voterChanges.getVoters();
+    if (drawSeveralDisks(voters)) {
+      addLossOfMinority(voters, node -> new Step.RollBackDisk(node, 0));
+      return;
+    }
     Nodes node = random.drawNodes(voters, 1);
     steps.addStep(new Step.Heal(ALL));
     if (!fullSize && steps.drawOption(RARELY)) {
@@ -88,6 +101,35 @@ final class DiskLossGenerator {
     } else {
       addRollbackAcrossPartition(node, voterChanges);
     }
+  }
+
+  private boolean drawSeveralDisks(Nodes voters) {
+    return !fullSize
+        && voters.countNamed() >= 5
+        && steps.hasCapability(Capability.MINORITY_DISK_LOSS)
+        && random.nextBoolean();
+  }
+
+  /**
+   * The largest minority forgets what it saved with a bare majority, and meets the other voters.
+   */
+  private void addLossOfMinority(Nodes voters, Function<Nodes, Step> lossOfNode) {
+    int count = (voters.countNamed() - 1) / 2;
+    Nodes lost = random.drawNodes(voters, count);
+    Nodes lagging = random.drawNodes(voters.minus(lost), count);
+    List<Nodes> nodes =
+        Arrays.stream(NodeSet.toArray(lost.named())).mapToObj(Nodes::createSingleton).toList();
+    steps.addStep(new Step.Heal(ALL));
+    nodes.forEach(node -> steps.addStep(new Step.CopyDisk(node, drawEventCount())));
+    steps.addStep(new Step.Isolate(lagging));
+    steps.addStep(new Step.Elect(random.drawNodes(voters.minus(lagging), 1)));
+    steps.addWrites(6, true);
+    steps.addStep(USUALLY, new Step.Isolate(voters.minus(lost).minus(lagging)));
+    for (Nodes node : nodes.subList(1, count)) {
+      boolean emptied = steps.drawOption(SOMETIMES, FaultSettings.LOST_DISK_PERCENT);
+      steps.addStep(emptied ? new Step.LoseDisk(node) : lossOfNode.apply(node));
+    }
+    addLossWithoutLeader(lossOfNode.apply(nodes.get(0)), lost, lagging);
   }
 
   /**

@@ -13,6 +13,7 @@ import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.SettingChange;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.upgrade.CommonTarget;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.Target;
@@ -231,9 +232,10 @@ record ResolvedProfile(
           .toList();
     }
     boolean unsupported =
-        !target
-            .getCapabilities()
-            .containsAll(REQUIRED_CAPABILITIES.getOrDefault(setting, Set.of()));
+        (setting == FaultSettings.RESTORE_PERCENT && target.getBackupTools() == null)
+            || !target
+                .getCapabilities()
+                .containsAll(REQUIRED_CAPABILITIES.getOrDefault(setting, Set.of()));
     return unsupported ? List.of(Settings.SIMPLEST.getValue(setting)) : profile.getChoices(setting);
   }
 }

@@ -164,5 +164,12 @@ public final class FaultSettings {
           "0 | 5 | 0",
           "Share of runs that end with `check_steady_state`, if the target supports it.");
 
+  public static final Setting<Long> RESTORE_PERCENT =
+      GROUP.declareSetting(
+          "faults.restore_percent",
+          PERCENT,
+          "0 | 3 | 0",
+          "Share of runs that create a new cluster from a backup, if the target has backup tools.");
+
   private FaultSettings() {}
 }

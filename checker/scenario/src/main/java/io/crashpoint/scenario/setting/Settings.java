@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One value for every {@link Setting}. Immutable. */
 public final class Settings {
@@ -30,8 +31,18 @@ public final class Settings {
   /** The integers, and the durations in microseconds, unboxed: each simulated task reads some. */
   private final long[] numbers;
 
-  private Settings(Object[] values) {
+  /**
+   * What distinguishes a restored cluster from the first one of its run.
+   *
+   * @param voters the {@link NodeSet} of its initial voters
+   */
+  public record Restore(int clusterNumber, long voters) {}
+
+  private final @Nullable Restore restore;
+
+  private Settings(Object[] values, @Nullable Restore restore) {
     this.values = values;
+    this.restore = restore;
     numbers = new long[values.length];
     for (int index = 0; index < values.length; index++) {
       if (values[index] instanceof Long number) {
@@ -49,7 +60,7 @@ public final class Settings {
 
   /** Calls {@code valueOfSetting} for each setting in order; it returns a value of that type. */
   public static Settings create(Function<Setting<?>, Object> valueOfSetting) {
-    return new Settings(listSettings().stream().map(valueOfSetting).toArray());
+    return new Settings(listSettings().stream().map(valueOfSetting).toArray(), null);
   }
 
   @SuppressWarnings("unchecked") // See create.
@@ -89,7 +100,21 @@ public final class Settings {
 
   /** Returns the {@link NodeSet} of the initial voters. */
   public long getInitialVoters() {
-    return (1L << getInt(ClusterSettings.VOTERS)) - 1;
+    return restore == null ? (1L << getInt(ClusterSettings.VOTERS)) - 1 : restore.voters();
+  }
+
+  /** Returns how many restores precede the cluster that has these settings. */
+  public int getClusterNumber() {
+    return restore == null ? 0 : restore.clusterNumber();
+  }
+
+  public @Nullable Restore getRestore() {
+    return restore;
+  }
+
+  /** Returns the settings of a restored cluster. No file or seed stores {@code otherRestore}. */
+  public Settings withRestore(@Nullable Restore otherRestore) {
+    return new Settings(values, otherRestore);
   }
 
   /** Returns the number of messages that carry a snapshot's padded size. */
@@ -111,7 +136,7 @@ public final class Settings {
   public <T> Settings withValue(Setting<T> setting, T value) {
     Object[] changed = values.clone();
     changed[setting.getIndex()] = value;
-    return new Settings(changed);
+    return new Settings(changed, restore);
   }
 
   /**

@@ -74,6 +74,12 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
   public static final Parameter<Boolean> HEAL = new Parameter<>("heal", ValueType.BOOLEAN, true);
   public static final Parameter<Boolean> COMPACT =
       new Parameter<>("compact", ValueType.BOOLEAN, true);
+  public static final Parameter<Nodes> SURVIVORS =
+      new Parameter<>("survivors", ValueType.NODES, Nodes.NONE);
+  public static final Parameter<Boolean> IN_PLACE =
+      new Parameter<>("in_place", ValueType.BOOLEAN, false);
+  public static final Parameter<Boolean> TRUNCATED =
+      new Parameter<>("truncated", ValueType.BOOLEAN, false);
   public static final Parameter<Long> FREE_BYTES =
       new Parameter<>("free_bytes", ValueType.createSize(0, 1L << 40), 0L);
   public static final Parameter<Long> FREE_COUNT =

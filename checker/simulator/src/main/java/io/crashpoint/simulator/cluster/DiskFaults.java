@@ -2,7 +2,6 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.scenario.config.Situation;
-import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.fault.Countdown;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -29,7 +28,8 @@ public final class DiskFaults {
   private final Recorder recorder;
   private final FaultInjector injector;
   private final List<Trigger> triggers = new ArrayList<>();
-  private boolean diskLost;
+  private final DiskLossBudget budget;
+  private long nodesOnOldDisk;
   private boolean hadOneVoter;
 
   /** For each node that has a copy, whether it was the only voter when the copy was taken. */
@@ -40,6 +40,7 @@ public final class DiskFaults {
     this.context = context;
     this.recorder = recorder;
     this.injector = injector;
+    budget = new DiskLossBudget(context, cluster);
   }
 
   public void copyDisk(ClusterNode node, Step.CopyDisk step, int stepIndex) {
@@ -52,7 +53,7 @@ public final class DiskFaults {
 
   public void loseDisk(ClusterNode node, Step.LoseDisk step, int stepIndex) {
     boolean onlyVoter = step.olderCopy() ? hasGroupOfOneVoter() : isOnlyVoter(node);
-    if (!skipIfOnlyVoter(onlyVoter, step, stepIndex) && reserveLoss(step, stepIndex)) {
+    if (!skipIfOnlyVoter(onlyVoter, step, stepIndex) && reserveLoss(node, step, stepIndex)) {
       recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
       if (step.olderCopy()) {
         node.replaceDisk(node.getDisk().getPreviousStartImage(), Event.DiskOrigin.ROLLED_BACK);
@@ -70,7 +71,7 @@ public final class DiskFaults {
     if (!cluster.hasSavedEntries()) {
       injector.recordSkippedStep(step, stepIndex, "no entry was saved yet");
     } else if (!skipIfOnlyVoter(hasGroupOfOneVoter(), step, stepIndex)
-        && reserveLoss(step, stepIndex)) {
+        && reserveLoss(node, step, stepIndex)) {
       node.copyDisk();
       DiskImage image =
           DiskEdits.deleteRandomFile(
@@ -83,15 +84,12 @@ public final class DiskFaults {
   }
 
   public void rollBackDisk(ClusterNode node, Step.RollBackDisk step, int stepIndex) {
-    if (!reserveLoss(step, stepIndex)) {
-      return;
-    }
     Runnable rollback =
         () -> {
           // Without a copy, the node returns on the image of its latest start.
           boolean onlyVoter =
               isOnlyVoter(node) || onlyVoterAtCopy.getOrDefault(node.getId(), hasGroupOfOneVoter());
-          if (skipIfOnlyVoter(onlyVoter, step, stepIndex)) {
+          if (skipIfOnlyVoter(onlyVoter, step, stepIndex) || !reserveLoss(node, step, stepIndex)) {
             return;
           }
           recorder.getStatistics().noteSituation(Situation.DISK_ROLLBACK, true);
@@ -110,14 +108,36 @@ public final class DiskFaults {
     }
   }
 
-  /** Returns whether {@code step} may replace a disk: no library survives the loss of two. */
-  private boolean reserveLoss(Step step, int stepIndex) {
-    if (diskLost) {
-      injector.recordSkippedStep(step, stepIndex, "at most one disk is lost in a run");
-      return false;
+  /** Restarts {@code node} on {@code image}, its disk in the cluster before a restore. */
+  public void returnOldDisk(ClusterNode node, DiskImage image, Step step, int stepIndex) {
+    if (!skipIfOnlyVoter(isOnlyVoter(node), step, stepIndex)
+        && reserveLoss(node, step, stepIndex)) {
+      node.replaceDisk(image, Event.DiskOrigin.EARLIER_CLUSTER);
+      nodesOnOldDisk |= NodeSet.createSingleton(node.getId());
     }
-    diskLost = true;
-    return true;
+  }
+
+  /** An operator empties the disk of a node that has refused it. */
+  private void handleOldDiskEvent(int node, Event event) {
+    if (event instanceof Event.Failed) {
+      context
+          .queue()
+          .scheduleAfter(
+              0,
+              () -> cluster.getNode(node).replaceDisk(DiskImage.EMPTY, Event.DiskOrigin.REPLACED));
+    }
+    if (event instanceof Event.Failed || event instanceof Event.Recovered) {
+      nodesOnOldDisk &= ~NodeSet.createSingleton(node);
+    }
+  }
+
+  /** Returns whether {@code step} may replace the disk of {@code node}. */
+  private boolean reserveLoss(ClusterNode node, Step step, int stepIndex) {
+    String refusal = budget.reserveLoss(node.getId(), step instanceof Step.RollBackDisk);
+    if (refusal != null) {
+      injector.recordSkippedStep(step, stepIndex, refusal);
+    }
+    return refusal == null;
   }
 
   /**
@@ -133,6 +153,7 @@ public final class DiskFaults {
 
   private void takeCopy(ClusterNode node) {
     node.copyDisk();
+    budget.recordCopy(node);
     onlyVoterAtCopy.put(node.getId(), isOnlyVoter(node));
   }
 
@@ -158,7 +179,7 @@ public final class DiskFaults {
   /** Returns whether the group may have had a single voter. A branch replaces the later steps. */
   private boolean hasGroupOfOneVoter() {
     return hadOneVoter
-        || context.getSetting(ClusterSettings.VOTERS) == 1
+        || Long.bitCount(context.scenario().settings().getInitialVoters()) == 1
         || context.startedSteps().getSteps().stream()
             .anyMatch(
                 step ->
@@ -181,8 +202,12 @@ public final class DiskFaults {
   void handleEvent(int node, Event event) {
     if (event instanceof Event.EntryAppended appended) {
       hadOneVoter |= hasOneVoter(appended.entry().configuration());
+      budget.recordConfiguration(appended.entry().index(), appended.entry().configuration());
     } else if (event instanceof Event.ConfigurationApplied applied) {
       hadOneVoter |= hasOneVoter(applied.configuration());
+      budget.recordConfiguration(applied.index(), applied.configuration());
+    } else if (NodeSet.contains(nodesOnOldDisk, node)) {
+      handleOldDiskEvent(node, event);
     }
     for (int index = triggers.size() - 1; index >= 0; index--) {
       if (triggers.get(index).countdown().countOccurrence(node)) {

@@ -12,13 +12,24 @@ final class NodeDisk {
   private DiskImage previousStartImage = DiskImage.EMPTY;
   private Event.DiskOrigin origin = Event.DiskOrigin.RETAINED;
   private @Nullable DiskImage copy;
+  private boolean formatted;
   private int replacementCount;
   private boolean startedOnReplacement;
 
   /** Sets the image of the node's first start. */
-  void setFormattedImage(DiskImage formatted) {
-    image = formatted;
-    currentStartImage = formatted;
+  void setFormattedImage(DiskImage firstImage) {
+    image = firstImage;
+    currentStartImage = firstImage;
+    formatted = true;
+  }
+
+  boolean isFormatted() {
+    return formatted;
+  }
+
+  /** Records that the node's first start is in a restored cluster. */
+  void markRestored() {
+    origin = Event.DiskOrigin.RESTORED;
   }
 
   /** Sets the image that an incarnation left. */
@@ -35,7 +46,8 @@ final class NodeDisk {
   /** Records that an incarnation starts on the image, and returns the image's origin. */
   Event.DiskOrigin recordStart() {
     Event.DiskOrigin startOrigin = origin;
-    startedOnReplacement = origin != Event.DiskOrigin.RETAINED;
+    startedOnReplacement =
+        origin != Event.DiskOrigin.RETAINED && origin != Event.DiskOrigin.RESTORED;
     origin = Event.DiskOrigin.RETAINED;
     previousStartImage = currentStartImage;
     currentStartImage = image;

@@ -50,14 +50,26 @@ final class NodeTransport {
 
   /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */
   void deliverPacket(Packet packet, Replica receiver) {
+    deliverPacket(
+        packet,
+        receiver,
+        new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+  }
+
+  /** Like {@link #deliverPacket(Packet, Replica)}, for a packet of another cluster. */
+  void deliverForeignPacket(Packet packet, Replica receiver) {
+    deliverPacket(
+        packet, receiver, new Event.ForeignMessageReceived(packet.sender(), packet.message()));
+  }
+
+  private void deliverPacket(Packet packet, Replica receiver, Event receipt) {
     if (packet.payload() instanceof BuildPayload tagged
         && !tagged.canReach(node.getRunningTarget())) {
       return;
     }
     receiver.submitCall(
         targetNode -> {
-          receiver.recordEvent(
-              new Event.MessageReceived(packet.id(), packet.sender(), packet.message()));
+          receiver.recordEvent(receipt);
           targetNode.receiveMessage(packet.sender(), convertPayload(packet.payload()));
         });
   }

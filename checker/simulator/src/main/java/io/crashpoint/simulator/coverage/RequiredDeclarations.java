@@ -6,6 +6,7 @@ import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.optional.BackupTools;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
 import java.util.Arrays;
@@ -43,6 +44,9 @@ final class RequiredDeclarations {
       case CLIENT_READ, FINAL_CLIENT_READS -> target.hasClients();
       case BARE_MAJORITY -> profile.claimLevel() == ClaimLevel.CLIENTS;
       case WORKLOAD_REPLAY -> hasWorkload;
+      case RESTORED_CLUSTER, RESTORED_VOTERS, SAVED_BACKUP, TOOL_CALL, FOREIGN_DIRECTORY ->
+          !hasWorkload && !target.hasClients();
+      case FOREIGN_TERM -> !hasWorkload && !target.hasClients() && !target.usesSockets();
       default -> true;
     };
   }
@@ -96,6 +100,11 @@ final class RequiredDeclarations {
               concatenate(
                   listMissing(ClaimLevel.VOTERS),
                   listMissing(Capability.LEARNERS, Capability.KEEPS_MEMBERS));
+          case RESTORED_CLUSTER, RESTORED_VOTERS, SAVED_BACKUP, TOOL_CALL ->
+              listUnless(target.getBackupTools() != null, "getBackupTools");
+          case FOREIGN_TERM -> listMissingIdentity();
+          case FOREIGN_DIRECTORY ->
+              concatenate(listMissingIdentity(), listMissing(Capability.LOST_DISK_RECOVERY));
           case FAULT_CYCLE -> listMissingRetention();
           case BOUNDED_LOG ->
               concatenate(
@@ -124,6 +133,14 @@ final class RequiredDeclarations {
     return Arrays.stream(target.getClass().getMethods())
         .anyMatch(
             method -> method.getName().equals("freesSpaceBeforeWriting") && !method.isDefault());
+  }
+
+  private Stream<String> listMissingIdentity() {
+    BackupTools tools = target.getBackupTools();
+    return tools == null
+        ? Stream.of("getBackupTools")
+        : listUnless(
+            tools.getFeatures().contains(BackupTools.Feature.CLUSTER_IDENTITY), "CLUSTER_IDENTITY");
   }
 
   private Stream<String> listMissingRetention() {

@@ -181,6 +181,11 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
   }
 
   @Override
+  public int getClusterNumber() {
+    return context.scenario().settings().getClusterNumber();
+  }
+
+  @Override
   public Path getDataDirectory() {
     Path root = process.getDataDirectory();
     return directoryName.equals(ROOT_DIRECTORY) ? root : root.resolve(directoryName);

@@ -23,16 +23,21 @@ public final class Recorder {
   private final List<GroupTrace> traces = new ArrayList<>();
   private final EventQueue queue;
 
-  private final RunListener listener;
-  private final FaultPolicy faultPolicy;
-  private final RunStatistics statistics;
-  private final TraceDigest digest = new TraceDigest();
+  private RunListener listener;
+  private FaultPolicy faultPolicy;
+  private RunStatistics statistics;
+  private final TraceDigest digest;
   private final WorkBudget budget;
 
   private final boolean keepGoing;
   private @Nullable RuntimeException checkerError;
   private @Nullable Event lastEvent;
   private boolean stopped;
+
+  /** The recorder of the cluster from which this one was restored, or null. */
+  private final @Nullable Recorder earlier;
+
+  private boolean superseded;
 
   public Recorder(
       RunContext context, RunListener listener, FaultPolicy faultPolicy, boolean keepGoing) {
@@ -42,16 +47,41 @@ public final class Recorder {
     this.listener = listener;
     this.faultPolicy = faultPolicy;
     statistics = new RunStatistics();
+    digest = new TraceDigest();
     budget = new WorkBudget(context);
+    earlier = null;
+  }
+
+  /**
+   * Continues the run of {@code earlier} for a restored cluster. From now on, only the digest gets
+   * the events of the earlier cluster.
+   */
+  public Recorder(RunContext context, Recorder earlier) {
+    this.context = context;
+    this.earlier = earlier;
+    keepGoing = earlier.keepGoing;
+    queue = context.queue();
+    listener = earlier.listener;
+    faultPolicy = earlier.faultPolicy;
+    statistics = earlier.statistics;
+    statistics.removeGroups();
+    digest = earlier.digest;
+    budget = new WorkBudget(context);
+    earlier.superseded = true;
+    earlier.listener = RunListener.NONE;
+    earlier.faultPolicy = FaultPolicy.NONE;
+    earlier.statistics = new RunStatistics();
   }
 
   /** Starts the trace of another consensus group. Group ids count from 0. */
   public GroupTrace addGroupTrace() {
     TraceValidator validator =
-        new TraceValidator(
-            context.target().getTarget().getProtocolProfile(),
-            RunContext.getInitialConfiguration(context.scenario()),
-            true);
+        earlier != null
+            ? earlier.traces.get(traces.size()).getValidator().getNewestValidator()
+            : new TraceValidator(
+                context.target().getTarget().getProtocolProfile(),
+                RunContext.getInitialConfiguration(context.scenario()),
+                true);
     GroupTrace trace = new GroupTrace(traces.size(), validator);
     traces.add(trace);
     statistics.addGroup(validator);
@@ -71,7 +101,7 @@ public final class Recorder {
       return;
     }
     try {
-      if (eventTraces.length == 0) {
+      if (eventTraces.length == 0 || superseded) {
         digest.accept(node, incarnation, sequence, event);
       } else {
         recordInTraces(eventTraces, node, incarnation, sequence, event);
@@ -79,7 +109,7 @@ public final class Recorder {
     } catch (RuntimeException exception) {
       checkerError = exception;
     }
-    if (checkerError != null || (!keepGoing && hasViolation(eventTraces))) {
+    if (checkerError != null || (!keepGoing && !superseded && hasViolation(eventTraces))) {
       lastEvent = event;
       stopped = true;
       queue.haltRun();

@@ -56,6 +56,10 @@ public final class RunStatistics {
     validators.add(validator);
   }
 
+  void removeGroups() {
+    validators.clear();
+  }
+
   /** Counts {@code event} before the {@code validator} of its group consumes it. */
   void countEvent(TraceValidator validator, int node, int incarnation, Event event) {
     eventCount++;

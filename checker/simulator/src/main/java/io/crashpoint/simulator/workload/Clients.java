@@ -112,6 +112,12 @@ public final class Clients {
     }
   }
 
+  /** Keeps calls and commands unique in a trace that {@code earlier} began. */
+  public void continueCallIds(Clients earlier) {
+    callCount = earlier.callCount;
+    maxCustomCommandBytes = earlier.maxCustomCommandBytes;
+  }
+
   public void dropBacklog() {
     backlog = 0;
   }

@@ -37,17 +37,18 @@ public final class PaddingIndex implements GeneratedBytes {
   private final List<SnapshotPadding> paddings = new ArrayList<>();
   private final Map<Long, Long> positionsByWord = new HashMap<>();
 
-  private PaddingIndex(long snapshotBytes) {
-    this.snapshotBytes = snapshotBytes;
+  /** Lets the disks of {@code context} pack the padding, if its snapshots are large. */
+  public PaddingIndex(RunContext context) {
+    snapshotBytes = context.getSetting(ClusterSettings.SNAPSHOT_BYTES);
+    if (snapshotBytes >= MIN_PACKED_BYTES) {
+      context.pagePool().setGeneratedBytes(this);
+    }
   }
 
-  /** Lets the disks of {@code context} pack the padding, if its snapshots are large. */
-  public static void attachToRun(RunContext context, GroupTrace trace) {
-    long snapshotBytes = context.getSetting(ClusterSettings.SNAPSHOT_BYTES);
+  /** Adds the padding of each snapshot that a node of {@code trace} captures. */
+  public void observeTrace(GroupTrace trace) {
     if (snapshotBytes >= MIN_PACKED_BYTES) {
-      PaddingIndex index = new PaddingIndex(snapshotBytes);
-      trace.addObserver(index::observeEvent);
-      context.pagePool().setGeneratedBytes(index);
+      trace.addObserver(this::observeEvent);
     }
   }
 

@@ -16,7 +16,11 @@ final class EventTypes {
           Event.VoterChangeAcknowledged.class,
           Event.SnapshotAcknowledged.class,
           Event.OperationStarted.class,
-          Event.OperationEnded.class);
+          Event.OperationEnded.class,
+          Event.BackupStarted.class,
+          Event.BackupSaved.class,
+          Event.ClusterRestored.class,
+          Event.ForeignMessageReceived.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

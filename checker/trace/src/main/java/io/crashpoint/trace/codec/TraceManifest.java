@@ -38,11 +38,13 @@ public record TraceManifest(
     if (event instanceof Event.Failed failed) {
       return switch (failed.kind()) {
         case DAMAGE_DETECTED -> 2;
-        case REMOVED_MEMBER, ACTIVE_AFTER_STOP -> 3;
+        case REMOVED_MEMBER, ACTIVE_AFTER_STOP, TOOL_FAILED, BACKUP_LOST -> 3;
         default -> VERSION;
       };
     }
-    return event instanceof Event.OperationStarted || event instanceof Event.SnapshotAcknowledged
+    return event instanceof Event.OperationStarted
+            || event instanceof Event.SnapshotAcknowledged
+            || event instanceof Event.OperatorAction
         ? 3
         : VERSION;
   }

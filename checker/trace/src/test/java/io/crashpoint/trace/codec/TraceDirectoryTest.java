@@ -144,9 +144,9 @@ class TraceDirectoryTest {
         "A.ndjson|timer_fired|timer_expired|A.ndjson:5: type: expected one of",
         "A.ndjson|\"sequence\":4,|\"sequence\":3,|A.ndjson:5: incarnation 1, sequence 3 does not follow",
         "A.ndjson|\"sequence\":4,|\"sequence\":4,\"host\":1,|A.ndjson:5: unknown key 'host'",
-        "A.ndjson|\"first_removed_index\":14|\"first_removed_index\":-1|A.ndjson:19: first_removed_index: expected an integer from 0",
+        "A.ndjson|\"first_removed_index\":14|\"first_removed_index\":-1|A.ndjson:23: first_removed_index: expected an integer from 0",
         "A.ndjson|\"receiver\":\"C\"|\"receiver\":\"C1\"|A.ndjson:6: receiver: node name 'C1'",
-        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:33: power_loss: expected one of",
+        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:37: power_loss: expected one of",
         "manifest.json|\"version\" : 3|\"version\" : 4|manifest.json:2: unknown trace version 4",
         "manifest.json|\"profile\" :|\"profile\"|manifest.json:3: Unexpected character"
       })

@@ -38,6 +38,10 @@ final class Consequences {
       case ACTIVE_AFTER_STOP -> "a node is active after its stop has completed";
       case CANNOT_RESTART -> "a node cannot restart";
       case NODE_FAILED -> "a node fails";
+      case WRONG_RESTORE -> "a restored cluster has the wrong data or voters";
+      case BACKUP_LOST -> "a saved backup is lost";
+      case BACKUP_TOOL_FAILED -> "a backup tool fails";
+      case EARLIER_CLUSTER_EFFECT -> "an earlier cluster affects a restored one";
       case NODE_HUNG -> "a node hangs";
       case NO_PROGRESS -> "progress stops after all faults have ended";
       case UNREQUESTED_REMOVAL -> "a member is removed without a request";

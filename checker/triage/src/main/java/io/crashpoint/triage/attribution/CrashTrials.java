@@ -95,7 +95,7 @@ final class CrashTrials {
             fingerprint ->
                 IsolatedNode.probeRecovery(
                     target,
-                    scenario,
+                    history.adaptToCluster(scenario),
                     obligation.node,
                     image,
                     roles,

@@ -423,6 +423,16 @@ final class NodeHistory implements RunListener {
     return Objects.requireNonNull(lastPoint).validator();
   }
 
+  /** Returns {@code scenario} as the cluster of the node's last storage call sees it. */
+  Scenario adaptToCluster(Scenario scenario) {
+    return lastPoint == null
+        ? scenario
+        : scenario.withSettings(
+            scenario
+                .settings()
+                .withRestore(lastPoint.nextSetup().scenario().settings().getRestore()));
+  }
+
   /** Returns the time of the node's last storage call, after which no checkpoint's disk changed. */
   NodeTime getLastCallTime() {
     return Objects.requireNonNull(lastPoint).time();

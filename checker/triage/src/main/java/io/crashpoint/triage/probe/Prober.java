@@ -96,7 +96,7 @@ public final class Prober {
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       String findingId =
-          failure.faultInjected()
+          failure.faultInjected() || point.obligation().foreignDisk
               ? ""
               : FindingId.compute(
                   point.validator().createRecoveryFailure(point.obligation(), failure),

@@ -1,6 +1,7 @@
 package io.crashpoint.targets.raft;
 
 import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
@@ -17,8 +18,10 @@ import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.target.TaskExecutor;
+import io.crashpoint.target.optional.BackupTools;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +30,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Starts nodes of the Raft library inside the simulator. */
 public final class RaftTarget implements Target {
@@ -57,6 +61,9 @@ public final class RaftTarget implements Target {
       capabilities.remove(Capability.DISK_ROLLBACK_RECOVERY);
       capabilities.remove(Capability.SMALL_GROUPS); // Two voters did not survive a lost disk.
       capabilities.remove(Capability.SINGLE_VOTER);
+    }
+    if (!hasClusterId) {
+      capabilities.remove(Capability.MINORITY_DISK_LOSS);
     }
     if (hasLibraryClass("internal.VoterSetRules")) {
       capabilities.remove(Capability.SMALL_GROUPS);
@@ -120,6 +127,11 @@ public final class RaftTarget implements Target {
   @Override
   public PayloadCodec getPayloadCodec() {
     return new WireFormat(hasClusterId);
+  }
+
+  @Override
+  public @Nullable BackupTools getBackupTools() {
+    return hasClusterId ? new RaftBackupTools() : null;
   }
 
   @Override
@@ -187,10 +199,18 @@ public final class RaftTarget implements Target {
   public void formatNode(
       NodeEnvironment environment, io.crashpoint.trace.Configuration initialConfiguration)
       throws IOException {
-    RaftNode.formatStorage(
-        environment.getNodeId(),
-        environment.getDataDirectory().resolve(DIRECTORY_NAME),
-        TraceConversions.toNodeSet(initialConfiguration.voters()));
+    int clusterNumber = environment.getClusterNumber();
+    Path directory = environment.getDataDirectory().resolve(DIRECTORY_NAME);
+    NodeSet voters = TraceConversions.toNodeSet(initialConfiguration.voters());
+    if (clusterNumber == 0) {
+      RaftNode.formatStorage(environment.getNodeId(), directory, voters);
+    } else {
+      RaftNode.formatStorage(
+          RaftBackupTools.createClusterId(clusterNumber),
+          environment.getNodeId(),
+          directory,
+          voters);
+    }
   }
 
   @Override
@@ -198,16 +218,24 @@ public final class RaftTarget implements Target {
     KeyValueStateMachine stateMachine = environment.getStateMachine();
     environment.getObserver().reportQuorumEligibility(false);
     ObservingListener listener = new ObservingListener(environment.getObserver(), stateMachine);
-    return new RaftTargetNode(
-        RaftNode.startNode(
-            environment.getNodeId(),
-            environment.getDataDirectory().resolve(DIRECTORY_NAME),
-            createSettings(environment.getSettings()),
-            createEnvironment(environment),
-            new KeyValueAdapter(stateMachine),
-            listener),
-        listener,
-        environment.getObserver());
+    int nodeId = environment.getNodeId();
+    Path directory = environment.getDataDirectory().resolve(DIRECTORY_NAME);
+    RaftSettings settings = createSettings(environment.getSettings());
+    RaftEnvironment raftEnvironment = createEnvironment(environment);
+    KeyValueAdapter adapter = new KeyValueAdapter(stateMachine);
+    // The first cluster has no id, so that a release without ids can run it.
+    RaftNode node =
+        environment.getClusterNumber() == 0
+            ? RaftNode.startNode(nodeId, directory, settings, raftEnvironment, adapter, listener)
+            : RaftNode.startNode(
+                RaftBackupTools.createClusterId(environment.getClusterNumber()),
+                nodeId,
+                directory,
+                settings,
+                raftEnvironment,
+                adapter,
+                listener);
+    return new RaftTargetNode(node, listener, environment.getObserver());
   }
 
   private static RaftSettings createSettings(NodeSettings settings) {

@@ -6,6 +6,7 @@ import io.crashpoint.raft.RaftNode;
 import io.crashpoint.target.NodeObserver;
 import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.TargetNode;
+import java.io.InputStream;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiConsumer;
@@ -120,6 +121,13 @@ final class RaftTargetNode implements TargetNode {
   @Override
   public void transferLeadership(int successor) {
     observer.reportRequest("transferLeadership", node.transferLeadership(successor));
+  }
+
+  @Override
+  public CompletionStage<InputStream> openBackup() {
+    CompletionStage<InputStream> backup = node.openBackup();
+    observer.reportRequest("openBackup", backup);
+    return backup;
   }
 
   @Override

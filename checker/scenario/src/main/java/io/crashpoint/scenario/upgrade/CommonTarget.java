@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.upgrade;
 
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.ForwardingTarget;

@@ -1,0 +1,198 @@
+package io.crashpoint.simulator.restore;
+
+import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.state.Quorums;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Replica;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.optional.BackupTools.Feature;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.NodeSet;
+import java.io.ByteArrayInputStream;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the steps that save a backup. Each method returns why its step is incomplete, or null. */
+final class BackupSteps {
+  private static final String DAMAGED = "a node may hold damaged data";
+
+  /** An online backup is held in one array. */
+  private static final long MAX_ONLINE_BYTES = 256 << 20;
+
+  private static final Set<CallKind> CHANGING_CALLS =
+      Set.of(CallKind.WRITE, CallKind.TRUNCATE, CallKind.RENAME, CallKind.DELETE);
+
+  private final RunContext context;
+  private final ConsensusGroup group;
+  private final Operator operator;
+  private final ToolRunner tools;
+
+  BackupSteps(RunContext context, ConsensusGroup group, Operator operator, ToolRunner tools) {
+    this.context = context;
+    this.group = group;
+    this.operator = operator;
+    this.tools = tools;
+  }
+
+  @Nullable String saveOnlineBackup(Step.BackUp step, RandomStream random) {
+    if (!tools.hasFeature(Feature.ONLINE_BACKUP)) {
+      return "the target's backup tools lack ONLINE_BACKUP";
+    } else if (context.getSetting(ClusterSettings.SNAPSHOT_BYTES) + context.getValueBytes()
+        > MAX_ONLINE_BYTES) {
+      return "the state may exceed " + MAX_ONLINE_BYTES + " bytes";
+    }
+    if (step.nodes().leader() || step.nodes().all()) {
+      group.waitForLeader();
+    }
+    Replica source = findSource(group.selectNodes(step.nodes()));
+    if (source == null) {
+      return "none of its nodes was running";
+    }
+
+    tools.recordAction(new Event.BackupStarted(false));
+    BackupDownload download = new BackupDownload(context, source);
+    byte[] bytes = download.downloadBackup();
+    boolean truncated = step.truncated() || !download.isComplete();
+    if (group.getCluster().isAnyNodeCorrupted()) {
+      return DAMAGED;
+    } else if (bytes == null || context.queue().isHalted()) {
+      return NodeSet.formatNode(source.getNodeId()) + " opened no backup";
+    } else if (truncated && !tools.hasFeature(Feature.DAMAGE_DETECTION)) {
+      return "the stream ended early, and the target's backup tools lack DAMAGE_DETECTION";
+    }
+    int length =
+        step.truncated() ? (int) BackupFile.drawOffset(random, bytes.length) : bytes.length;
+    ToolProcess.Result result =
+        replaceFile(
+            root ->
+                tools
+                    .getTools()
+                    .saveBackup(
+                        new ByteArrayInputStream(bytes, 0, length), root.resolve(BackupFile.NAME)));
+    if (truncated && !result.returned() && !result.hung()) {
+      requireEarlierBackup(result.image());
+      return step.truncated() ? null : "the stream ended early";
+    }
+    return finishBackup("backup", result);
+  }
+
+  private @Nullable Replica findSource(List<ClusterNode> nodes) {
+    return nodes.stream()
+        .filter(ClusterNode::isRunning)
+        .min(Comparator.comparing(node -> !node.equals(group.getLeader())))
+        .map(group::findReplica)
+        .orElse(null);
+  }
+
+  @Nullable String exportDirectories(Step.Export step) {
+    if (!tools.hasFeature(Feature.EXPORT)) {
+      return "the target's backup tools lack EXPORT";
+    }
+    List<ClusterNode> nodes =
+        group.selectNodes(step.nodes()).stream().filter(node -> !node.wasDiskReplaced()).toList();
+    long nodeSet = nodes.stream().mapToLong(node -> NodeSet.createSingleton(node.getId())).sum();
+    Configuration saved = group.getValidator().getSavedConfiguration();
+    if (group.getCluster().isAnyNodeCorrupted()) {
+      return DAMAGED;
+    } else if (!Quorums.isMajority(saved, nodeSet)) {
+      return "its nodes with their own disks are no quorum of " + saved;
+    }
+
+    nodes.forEach(node -> node.getExits().killProcess());
+    tools.recordAction(new Event.BackupStarted(true));
+    List<StorageCall> changes = new ArrayList<>();
+    List<DiskImage> images = nodes.stream().map(ClusterNode::captureImage).toList();
+    ToolProcess.Result result =
+        replaceFile(
+            root ->
+                tools
+                    .getTools()
+                    .exportDirectories(
+                        images.stream().map(image -> mountDisk(image, changes)).toList(),
+                        root.resolve(BackupFile.NAME)));
+    if (!changes.isEmpty()) {
+      String problem =
+          "the export changed a node's directory by a "
+              + ValueType.formatName(changes.get(0).kind());
+      return tools.reportViolation(
+          Event.FailureKind.TOOL_FAILED,
+          new FailureCause(problem + " of " + changes.get(0).path(), problem));
+    }
+    return finishBackup("export", result);
+  }
+
+  /** Returns the root of a copy of {@code image} that adds its changes to {@code changes}. */
+  private static Path mountDisk(DiskImage image, List<StorageCall> changes) {
+    return new SimulatedDisk(
+            image,
+            call -> {
+              if (CHANGING_CALLS.contains(call.kind())) {
+                changes.add(call);
+              }
+              return null;
+            })
+        .getRoot();
+  }
+
+  private ToolProcess.Result replaceFile(ToolProcess.Call call) {
+    return tools.repeatTool(-1L, operator.backup.disk(), call, this::requireEarlierBackup);
+  }
+
+  /** An attempt that did not return must leave the saved backup, or a complete new one. */
+  private void requireEarlierBackup(DiskImage disk) {
+    BackupFile file = new BackupFile(disk);
+    long voters = context.scenario().settings().getInitialVoters();
+    int voter = Long.numberOfTrailingZeros(voters);
+    if (operator.backupSaved
+        && !file.hasSameContent(operator.backup)
+        && !isRestorable(file, voter, voters)
+        && isRestorable(operator.backup, voter, voters)) {
+      reportLoss("a backup that did not finish destroyed the previous one");
+    }
+  }
+
+  private boolean isRestorable(BackupFile file, int voter, long voters) {
+    return ToolProcess.runTool(
+            context,
+            voter,
+            DiskImage.EMPTY,
+            null,
+            tools.createRestoreCall(voter, voters, file.openPath()))
+        .returned();
+  }
+
+  private @Nullable String finishBackup(String toolName, ToolProcess.Result result) {
+    if (!result.returned()) {
+      return tools.reportFailure(toolName, result);
+    }
+    BackupFile durable = new BackupFile(ToolProcess.losePower(context, result.image()));
+    group.getValidator().recordPrecondition(Precondition.SAVED_BACKUP);
+    if (!durable.hasSameContent(new BackupFile(result.image()))) {
+      return reportLoss(
+          "a power loss after the " + toolName + " had returned changed or removed its file");
+    }
+    operator.backup = durable;
+    operator.backupSaved = true;
+    tools.recordAction(new Event.BackupSaved());
+    return null;
+  }
+
+  private String reportLoss(String problem) {
+    return tools.reportViolation(Event.FailureKind.BACKUP_LOST, new FailureCause(problem, problem));
+  }
+}

@@ -1,0 +1,48 @@
+package io.crashpoint.simulator.restore;
+
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.fault.FaultInjector;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What outlives a cluster: the backup file, the tools' armed faults, and the earlier cluster. */
+public final class Operator {
+  /** A fault that the step at {@code stepIndex} has armed for the tools of {@code nodes}. */
+  record ArmedFault<T extends Step>(T step, int stepIndex, long nodes) {}
+
+  /** The cluster before the latest restore, and its nodes' disks at that instant. */
+  record EarlierCluster(Cluster cluster, Map<Integer, DiskImage> imagesByNode) {}
+
+  private final List<ArmedFault<Step.RestoreFault>> armedFaults = new ArrayList<>();
+  BackupFile backup = BackupFile.ABSENT;
+  boolean backupSaved;
+  @Nullable EarlierCluster earlier;
+
+  void armFault(Step.RestoreFault step, int stepIndex, long nodes) {
+    armedFaults.add(new ArmedFault<>(step, stepIndex, nodes));
+  }
+
+  /** Removes and returns the oldest fault of {@code type} for any of {@code nodes}, or null. */
+  <T extends Step> @Nullable ArmedFault<T> pollFault(Class<T> type, long nodes) {
+    for (ArmedFault<Step.RestoreFault> fault : armedFaults) {
+      if (type.isInstance(fault.step()) && (fault.nodes() & nodes) != 0) {
+        armedFaults.remove(fault);
+        return new ArmedFault<>(type.cast(fault.step()), fault.stepIndex(), fault.nodes());
+      }
+    }
+    return null;
+  }
+
+  /** Records the faults that no tool has met as skipped, and cancels them. */
+  public void disarmFaults(FaultInjector injector) {
+    for (ArmedFault<?> fault : armedFaults) {
+      injector.recordSkippedStep(
+          fault.step(), fault.stepIndex(), "no tool ran for its nodes afterwards");
+    }
+    armedFaults.clear();
+  }
+}

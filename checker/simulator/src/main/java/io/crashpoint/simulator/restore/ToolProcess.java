@@ -1,0 +1,139 @@
+package io.crashpoint.simulator.restore;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.IoFault;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.trace.Event;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** One call of a backup tool, in a process and a virtual time of its own. */
+final class ToolProcess implements IncarnationHost {
+  /** A tool's work on the disk with the given root. */
+  interface Call {
+    void callTool(Path root) throws IOException;
+  }
+
+  /**
+   * How a call ended.
+   *
+   * @param image the disk afterwards, with what is still unsynced
+   * @param faultInjected whether the fault's storage call was reached
+   * @param failure the exception or hang that ended the call, or null
+   * @param hung whether the failure is no exception, so that nothing makes it legal
+   */
+  record Result(
+      boolean returned,
+      DiskImage image,
+      boolean faultInjected,
+      @Nullable FailureCause failure,
+      boolean hung) {}
+
+  private final Incarnation process;
+  private final Step.@Nullable InterruptTool fault;
+  private long mutationCount;
+  private boolean faultInjected;
+  private boolean returned;
+  private boolean hung;
+  private @Nullable FailureCause failure;
+  private @Nullable DiskState finalState;
+
+  private ToolProcess(
+      RunContext context, int node, DiskImage image, Step.@Nullable InterruptTool fault) {
+    this.fault = fault;
+    process = new Incarnation(context, this, node, 0, image);
+  }
+
+  /** Runs {@code call} on {@code image} while the cluster's time stands still. */
+  static Result runTool(
+      RunContext context,
+      int node,
+      DiskImage image,
+      Step.@Nullable InterruptTool fault,
+      Call call) {
+    RunContext ownContext = context.withNewQueue();
+    ToolProcess tool = new ToolProcess(ownContext, node, image, fault);
+    tool.process.submitTask(
+        () -> {
+          call.callTool(tool.process.getDataDirectory());
+          tool.returned = tool.process.isAlive();
+        });
+    BooleanSupplier finished = () -> tool.returned || tool.finalState != null;
+    if (!ownContext.confirmAttempt(
+        () -> ownContext.queue().runUntil(finished, context.getRecoveryBoundMicros()))) {
+      if (ownContext.queue().isHalted()) {
+        context.queue().haltRun(); // An undecided loop makes the run inconclusive.
+      }
+      tool.handleFailure(
+          Event.FailureKind.HUNG, new FailureCause("it did not return", "no return"));
+    }
+    DiskState state = tool.endProcess();
+    tool.process.releaseResources();
+    return new Result(
+        tool.returned,
+        tool.createImage(context, state),
+        tool.faultInjected,
+        tool.failure,
+        tool.hung);
+  }
+
+  /** Returns what a power loss leaves of {@code image}. It damages no synced byte. */
+  static DiskImage losePower(RunContext context, DiskImage image) {
+    return new SimulatedDisk(image, call -> null)
+        .captureState()
+        .createImage(getDiskModel(context, FaultKind.POWER_LOSS), Loss.ALL);
+  }
+
+  private static DiskModel getDiskModel(RunContext context, FaultKind kind) {
+    DiskModel model = context.scenario().settings().getDiskModel(kind);
+    return model == DiskModel.CORRUPT ? DiskModel.LINUX : model;
+  }
+
+  private DiskImage createImage(RunContext context, DiskState state) {
+    return fault != null && faultInjected
+        ? state.createImage(getDiskModel(context, fault.kind()), fault.loss())
+        : state.createImage(DiskModel.PROCESS, Loss.NONE);
+  }
+
+  private DiskState endProcess() {
+    if (finalState == null) {
+      finalState = process.endProcess();
+    }
+    return finalState;
+  }
+
+  @Override
+  public @Nullable IoFault interceptCall(StorageCall call) {
+    if (fault == null
+        || faultInjected
+        || !call.kind().isMutation()
+        || ++mutationCount < fault.atCall()) {
+      return null;
+    }
+    IoFault error = fault.kind().getIoFault();
+    faultInjected = error == null || error.isApplicableTo(call);
+    if (error == null) {
+      endProcess();
+    }
+    return faultInjected ? error : null;
+  }
+
+  @Override
+  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
+    endProcess();
+    failure = cause;
+    hung = kind == Event.FailureKind.HUNG;
+  }
+}

@@ -1,0 +1,208 @@
+package io.crashpoint.cli;
+
+import static io.crashpoint.cli.ScriptRuns.runScript;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.RunOutcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Backups, restores and several lost disks: the good library passes, and each mutant fails. */
+class BackupRestoreIT {
+  private static final String ONLINE =
+      "steps: [{write: 5}, back_up, {write: 3}, restore, {write: 3}]";
+  private static final String EXPORT = "steps: [{write: 5}, export, restore, {write: 3}]";
+
+  /** A restart of all nodes raises the earlier cluster's term above that of the backup. */
+  private static final String SURVIVORS =
+      """
+      library: {pre_vote: false},
+      steps: [{elect: A}, {write: 5}, back_up, {crash: all}, {elect: B}, {write: 3},
+        {restore: {survivors: all}}, {wait: 50ms}, deliver_old, {write: 3}, {wait: 2s}]
+      """;
+
+  @TempDir Path directory;
+
+  record Case(String patch, Rule rule, String message, String script) {
+    @Override
+    public String toString() {
+      return patch;
+    }
+  }
+
+  static Stream<Case> listCases() {
+    return Stream.of(
+        new Case("kinds/restore-always-fails", Rule.BACKUP_TOOL_FAILED, "cannot restore", ONLINE),
+        new Case("kinds/backup-rename-not-synced", Rule.BACKUP_LOST, "a power loss", ONLINE),
+        new Case(
+            "kinds/export-changes-directory", Rule.BACKUP_TOOL_FAILED, "changed a node's", EXPORT),
+        new Case("kinds/export-omits-log", Rule.WRONG_RESTORE, "includes its command", EXPORT),
+        new Case(
+            "kinds/backup-deletes-previous-first",
+            Rule.BACKUP_LOST,
+            "destroyed the previous one",
+            "steps: [{write: 5}, back_up, {interrupt_tool: {kind: process-kill, at_call: 3}}, back_up]"),
+        new Case(
+            "kinds/backup-stream-not-verified",
+            Rule.BACKUP_LOST,
+            "destroyed the previous one",
+            "steps: [{write: 5}, back_up, {back_up: {truncated: true}}]"),
+        new Case(
+            "kinds/restore-marks-completion-first",
+            Rule.CANNOT_RESTART,
+            "no segment",
+            "steps: [{write: 5}, export, {interrupt_tool: {kind: process-kill, at_call: 20}}, restore]"),
+        new Case(
+            "kinds/backup-checksum-ignored",
+            Rule.WRONG_RESTORE,
+            "was restored with",
+            "traffic: {value_bytes: 2000}, steps: [{write: 5}, export, {damage_backup: {count: 200}}, restore]"),
+        new Case(
+            "kinds/restore-keeps-old-configurations",
+            Rule.WRONG_RESTORE,
+            "with the voters A,B,D",
+            "steps: [{write: 5}, {change_voters: [A, B, D]}, export, {restore: [A, B, C]}]"),
+        new Case(
+            "kinds/restore-shortens-log-on-later-voters",
+            Rule.WRONG_RESTORE,
+            "another voter",
+            """
+            steps: [{elect: A}, {write: 5}, {isolate: A}, {burst: {count: 1, nodes: A}}, {wait: 20ms},
+              export, restore]
+            """),
+        new Case(
+            "kinds/vote-request-of-other-cluster-accepted",
+            Rule.EARLIER_CLUSTER_EFFECT,
+            "stored term",
+            SURVIVORS),
+        new Case(
+            "kinds/directory-of-other-cluster-accepted",
+            Rule.EARLIER_CLUSTER_EFFECT,
+            "from a directory",
+            "steps: [{write: 5}, back_up, restore, {write: 3}, {return_old_disk: B}]"),
+        new Case(
+            "kinds/quorum-allows-for-one-old-disk",
+            Rule.SAVED_ENTRY_LOST,
+            "",
+            """
+            cluster: {voters: 5},
+            steps: [{elect: A}, {write: 3}, {catch_up: all}, {copy_disk: B}, {copy_disk: C}, {isolate: [D, E]},
+              {write: 3}, {isolate: A}, {roll_back_disk: B}, {roll_back_disk: C}, {heal: [D, E]}, {wait: 5s}]
+            """));
+  }
+
+  @Tag("long")
+  @ParameterizedTest
+  @MethodSource("listCases")
+  void reportsOnlyTheMutant(Case testCase) {
+    RunOutcome good = runScript(testCase.script());
+    assertThat(good.verdict()).as("%s", good).isEqualTo(Verdict.PASS);
+
+    RunOutcome outcome = runScript(testCase.script(), Launcher.buildMutant(testCase.patch()));
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.violation().rule()).as("%s", outcome.violation()).isEqualTo(testCase.rule());
+    assertThat(outcome.violation().message()).contains(testCase.message());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{write: 2}, restore|no backup had been saved",
+        "{write: 2}, {export: A}|no quorum",
+        "{write: 2}, back_up, {restore: [A, B]}|a group of 2 voters",
+        "{write: 2}, {interrupt_tool: {at_call: 1000}}, export|made no such storage call",
+        "{write: 2}, export, {damage_backup: A}|no tool ran",
+        "{write: 2}, {return_old_disk: A}|needs an earlier restore",
+        "{write: 2}, {export: A}, back_up, restore|no quorum",
+        "{write: 2}, {roll_back_disk: A}, {roll_back_disk: B}|no minority of the voters A,B,C",
+        "{write: 2}, {copy_disk: A}, {change_voters: [A, B, C, D, E]}, {copy_disk: B}, {roll_back_disk: A}, {roll_back_disk: B}|no minority of the voters A,B,C"
+      })
+  void stepThatCannotRunIsInconclusive(String steps, String reason) {
+    RunOutcome outcome = runScript("steps: [" + steps + "]");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains(reason);
+  }
+
+  /** The old leader has not yet stepped down in most runs. */
+  @Test
+  void backupOfADeposedLeaderIsStale() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            runs: 20
+            strategy: random
+            steps: [{elect: A}, {write: 5}, back_up, {isolate: A}, {elect: [B, C]}, {write: 1},
+              {back_up: {nodes: A, optional: true}}, restore]
+            """);
+    Path mutant = Launcher.buildMutant("guards/backup-without-new-entry");
+
+    launcher.runCommand("check", script).assertStatus(0);
+    assertThat(
+            launcher
+                .runCommand("check", script, "--library", mutant, "--fail-fast")
+                .assertStatus(1)
+                .output())
+        .contains("backup-lacks-writes");
+  }
+
+  @Test
+  void twoCopiesFromAfterTheGroupGrewAreRolledBack() {
+    RunOutcome outcome =
+        runScript(
+            """
+            steps: [{change_voters: [A, B, C, D, E]}, {write: 2}, {catch_up: all}, {copy_disk: A},
+              {copy_disk: B}, {write: 2}, {roll_back_disk: A}, {roll_back_disk: B}]
+            """);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void validateJudgesARestoreOnlyWithEveryEvent() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script = launcher.writeFile("script.yaml", EXPORT);
+    Path mutant = Launcher.buildMutant("kinds/export-omits-log");
+    launcher.runCommand("replay", script, "--trace-output", "good").assertStatus(0);
+    launcher
+        .runCommand("replay", script, "--trace-output", "bad", "--library", mutant)
+        .assertStatus(1);
+
+    launcher.runCommand("validate", "good").assertStatus(0);
+    assertThat(launcher.runCommand("validate", "bad").assertStatus(1).output())
+        .contains("wrong-restore");
+
+    Path file = directory.resolve("good/A.ndjson");
+    List<String> lines = Files.readAllLines(file);
+    Files.write(file, lines.stream().filter(line -> !line.contains("cluster_restored")).toList());
+    assertThat(launcher.runCommand("validate", "good").assertStatus(3).output())
+        .contains("a trace with a restore");
+  }
+
+  @Tag("long")
+  @Test
+  void generatedRestoresPassOtherCorrectDesigns() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path config = launcher.writeFile("config.yaml", "runs: 200\nfaults: {restore_percent: 100}");
+    Path library =
+        Launcher.buildMutant(
+            "legal/restore-replaces-old-directory", "legal/export-omits-trailing-non-commands");
+
+    launcher.runCommand("check", config, "--library", library).assertStatus(0);
+  }
+}
