@@ -146,6 +146,9 @@ public final class Distribution {
   /** A run sometimes uses these instead, so that its logs differ by several files or batches. */
   public static final List<Long> LARGE_MAX_COUNTS = List.of(2L, 8L, 40L, 80L);
 
+  /** The writes that queue up on a stalled node. Each exceeds a usual capacity of a small queue. */
+  public static final List<Long> BACKLOG_WRITE_COUNTS = List.of(40L, 80L, 160L);
+
   /** The function of a {@link RacePart}, which determines the meaning of its weight. */
   public enum Role {
     /** A race has one activity, drawn by weight. */
@@ -165,6 +168,9 @@ public final class Distribution {
     JOIN(Role.ACTIVITY, 2, FaultSettings.VOTER_CHANGES),
     SNAPSHOT(Role.ACTIVITY, 2, FaultSettings.RANDOM_STEPS),
     REPLICATION(Role.ACTIVITY, 3, TrafficSettings.WRITES),
+    DEPOSITION(Role.ACTIVITY, 3, FaultSettings.LEADER_CHANGES),
+    FAILOVER(Role.ACTIVITY, 2, FaultSettings.LEADER_CHANGES),
+    BACKLOG(Role.ACTIVITY, 1, FaultSettings.PAUSES),
 
     STALL(Role.OVERLAP, 25, FaultSettings.PAUSES),
     STATE_MACHINE_ERROR(Role.OVERLAP, 3, FaultSettings.STATE_MACHINE_ERRORS),

@@ -17,6 +17,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,38 @@ class FocusedRunTest {
                 .filter(Step.WaitFor.class::isInstance)
                 .map(step -> ((Step.WaitFor) step).event()))
         .contains(Trigger.values());
+  }
+
+  @Test
+  void racesQueueSeparateWritesOnAStalledNode() {
+    assertThat(listScenarios("seed: 1", TARGET))
+        .anyMatch(
+            scenario ->
+                hasAdjacentSteps(
+                    scenario,
+                    Step.StallDisk.class::isInstance,
+                    step -> step.equals(new Step.Write(160))));
+  }
+
+  @Test
+  void racesReconnectADeposedLeaderBeforeItsFollowers() {
+    assertThat(listScenarios("seed: 1", TARGET))
+        .anyMatch(
+            scenario ->
+                hasAdjacentSteps(
+                    scenario,
+                    Step.Block.class::isInstance,
+                    step ->
+                        step instanceof Step.WaitFor wait
+                            && wait.event() == Trigger.LEADERSHIP_START
+                            && wait.nodes().countNamed() == 3));
+  }
+
+  private static boolean hasAdjacentSteps(
+      Scenario scenario, Predicate<Step> first, Predicate<Step> second) {
+    List<Step> steps = scenario.steps();
+    return IntStream.range(1, steps.size())
+        .anyMatch(index -> first.test(steps.get(index - 1)) && second.test(steps.get(index)));
   }
 
   @Test
