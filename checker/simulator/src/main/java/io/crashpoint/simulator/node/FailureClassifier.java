@@ -247,16 +247,22 @@ final class FailureClassifier {
    * Returns the first plain words of a message that the library wrote, which tell the checks of one
    * method apart. The JDK's messages differ between releases.
    */
-  private static String extractWords(Throwable exception, StackTraceElement libraryFrame) {
+  static String extractWords(Throwable exception, StackTraceElement libraryFrame) {
     String message = exception.getMessage();
     if (message == null
         || isImplicit(exception)
         || !exception.getStackTrace()[0].equals(libraryFrame)) {
       return "";
     }
-    return Arrays.stream(message.split(" ", -1))
+    // Some messages are only an error code, to which toString adds the reason.
+    String words = selectPlainWords(message);
+    return ": " + (words.isEmpty() ? selectPlainWords(exception.toString()) : words);
+  }
+
+  private static String selectPlainWords(String text) {
+    return Arrays.stream(text.split(" ", -1))
         .filter(word -> word.matches("[A-Za-z][a-z]+"))
         .limit(MAX_WORD_COUNT)
-        .collect(Collectors.joining(" ", ": ", ""));
+        .collect(Collectors.joining(" "));
   }
 }

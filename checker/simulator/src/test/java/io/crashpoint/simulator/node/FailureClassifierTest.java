@@ -137,6 +137,30 @@ class FailureClassifierTest {
     assertThat(outcome.failureSite()).isEqualTo("UnprintableException");
   }
 
+  @Test
+  void reasonsWithOneErrorCodeHaveDifferentSites() {
+    assertThat(List.of("queue is full", "write has failed"))
+        .map(CodedException::new)
+        .map(exception -> FailureClassifier.extractWords(exception, exception.getStackTrace()[0]))
+        .containsExactly(": queue is full", ": write has failed");
+  }
+
+  @SuppressWarnings("OverrideThrowableToString") // As an exception of SOFAJRaft does.
+  private static final class CodedException extends Exception {
+    private static final long serialVersionUID = 1;
+    private final String reason;
+
+    CodedException(String reason) {
+      super("ERROR_TYPE_LOG");
+      this.reason = reason;
+    }
+
+    @Override
+    public String toString() {
+      return getMessage() + ": " + reason;
+    }
+  }
+
   private static RunOutcome reportFailure(Throwable cause) {
     return runScript(
         "steps: [{write: 1}]", environment -> environment.getObserver().reportFailure(cause));
