@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the bundled release of Apache Ratis. No test depends on one seed. */
@@ -121,6 +122,16 @@ class RatisIT {
                 """));
     RunOutcome outcome = Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE);
     assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'A, B, C, D', PASS", "'A, B, D', INCONCLUSIVE"})
+  void checksOnlyAMajorityOfEveryRequestedVoterSet(String voters, Verdict expectedVerdict) {
+    String script =
+        "steps: [{elect: A}, {write: 1}, {change_voters: [%s]}, {isolate: A}, {settle_majority: A}]";
+
+    assertThat(ScriptRuns.runScript(BUILD, script.formatted(voters)).verdict())
+        .isEqualTo(expectedVerdict);
   }
 
   @ParameterizedTest

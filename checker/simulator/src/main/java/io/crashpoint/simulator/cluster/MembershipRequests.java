@@ -29,6 +29,12 @@ public final class MembershipRequests {
   /** Those of them that a saved configuration has had as learners. */
   private long requiredLearners;
 
+  /** The intersection of the initial and all requested voters. */
+  private long permanentVoters;
+
+  /** Their union. */
+  private long possibleVoters;
+
   private long savedVoters;
   private ObjLongConsumer<ClusterNode> voterRequestListener = (leader, voters) -> {};
 
@@ -38,6 +44,8 @@ public final class MembershipRequests {
     enforced = context.target().getTarget().getCapabilities().contains(Capability.KEEPS_MEMBERS);
     savedVoters = context.scenario().settings().getInitialVoters();
     requiredVoters = savedVoters;
+    permanentVoters = savedVoters;
+    possibleVoters = savedVoters;
     unaffectedSpares = ~savedVoters;
     if (enforced) {
       group.getTrace().addObserver(this::observeEvent);
@@ -57,7 +65,17 @@ public final class MembershipRequests {
     voterRequestListener.accept(leader, voters);
     requiredVoters &= voters;
     unaffectedSpares &= ~voters;
+    permanentVoters &= voters;
+    possibleVoters |= voters;
     group.submitCall(leader, library -> library.changeVoters(voters));
+  }
+
+  /**
+   * Returns whether {@code nodes} are a majority of every voter set that the requests so far can
+   * have caused, in any order and through any intermediate sets.
+   */
+  public boolean isQuorumOfAnyOutcome(long nodes) {
+    return Long.bitCount(permanentVoters & nodes) > Long.bitCount(possibleVoters & ~nodes);
   }
 
   public void addLearner(ClusterNode leader, int node) {

@@ -3,7 +3,6 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
-import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -40,18 +39,11 @@ public final class MajorityCheck {
     validator = group.getValidator();
     liveness = new LivenessCheck(context, group, clients, recorder);
     faults = new FaultMonitor(context, group);
-    // A guided run replaces the later steps, so they must not affect this one.
-    configurationsKnown =
-        context.getClaimLevel() == ClaimLevel.LOG
-            || context.startedSteps().getSteps().stream()
-                .noneMatch(Step.ChangeVoters.class::isInstance);
+    configurationsKnown = context.getClaimLevel() == ClaimLevel.LOG;
   }
 
   /** Returns why no progress could be required without {@code failedNodes}, or null. */
   public @Nullable String checkProgress(long failedNodes) {
-    if (!configurationsKnown) {
-      return "below claim level LOG, the quorums after a voter change are unknown";
-    }
     long damagedNodes = cluster.getCorruptedNodes() & ~failedNodes;
     connectedNodes = group.resolveNodes(Nodes.ALL) & ~failedNodes & ~damagedNodes;
     liveness.endFaults(Nodes.createNamed(connectedNodes));
@@ -74,7 +66,7 @@ public final class MajorityCheck {
       cluster.getNetwork().healNodes(damagedNodes);
     }
     cluster.setSettling(false);
-    return progressRequired ? null : "a fault was active, or the other nodes were no quorum";
+    return progressRequired ? null : "a fault was active, or the other nodes were no quorum of each possible voter set";
   }
 
   /** A request that waits for a failed node would block the one that replaces that node. */
@@ -118,10 +110,15 @@ public final class MajorityCheck {
     }
   }
 
-  /** The configuration of any running node may be the one that an election needs. */
+  /**
+   * The configuration of any running node may be the one that an election needs. Below claim level
+   * LOG, a node's log may hold any that was requested.
+   */
   private boolean isProgressRequired() {
     long eligibleNodes = findEligibleNodes();
     return faults.isFaultFree(connectedNodes)
+        && (configurationsKnown
+            || group.getMembershipRequests().isQuorumOfAnyOutcome(eligibleNodes))
         && isQuorum(eligibleNodes, validator.getSavedConfiguration())
         && cluster.getNodes().stream()
             .filter(node -> node.isRunning() && !node.isRecovering())
