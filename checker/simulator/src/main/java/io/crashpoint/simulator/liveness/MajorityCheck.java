@@ -66,7 +66,9 @@ public final class MajorityCheck {
       cluster.getNetwork().healNodes(damagedNodes);
     }
     cluster.setSettling(false);
-    return progressRequired ? null : "a fault was active, or the other nodes were no quorum of each possible voter set";
+    return progressRequired
+        ? null
+        : "a fault was active, or the other nodes were no quorum of each possible voter set";
   }
 
   /** A request that waits for a failed node would block the one that replaces that node. */
