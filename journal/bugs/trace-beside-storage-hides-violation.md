@@ -1,8 +1,8 @@
 # `validate` calls a server's proven data loss inconclusive
 
-- State: open
+- State: fixed
 - Found by: the change's author; confirmed by an independent model tester
-- Test: `RestoreIT.lostEntriesNeverPassAndFailToBeViolationBecauseOfOpenBug`, whose last assertion is expected to fail
+- Test: `DiskPositionTest`, `RestoreIT.lostEntriesAreAViolationWithTheTraceBesideTheStorage`
 
 ## Symptom
 
@@ -16,6 +16,8 @@ That is needed only for promises that a peer's trace shows. A volume snapshot ro
 
 ## Fix
 
-Not made. It needs a new `disk_origin`, under which only the node's own recorded events bind its recovery. Such a start takes its
-number from the clock, because peers may have seen the numbers that a rollback erased. The validator then cannot tell whether an
-unrecorded start on an empty disk lies between two recorded ones, so the event must also name the previous incarnation.
+The recorder follows such a start with `disk_position_read`, which names the last event of its own that the storage had seen. If a trace is inconclusive,
+`OwnTraceCheck` validates each such node alone, with only its events before that position, and with the disk as retained.
+
+A new `disk_origin` alone was the first idea. It blames a correct node if a start on an empty disk went unrecorded, or if a collector has kept the
+events that a volume snapshot erased. The position covers both.

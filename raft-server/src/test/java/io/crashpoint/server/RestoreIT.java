@@ -1,7 +1,6 @@
 package io.crashpoint.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
@@ -141,7 +140,7 @@ class RestoreIT extends RollbackFixture {
 
   /** The node's own trace proves the loss, which no volume snapshot explains. */
   @Test
-  void lostEntriesNeverPassAndFailToBeViolationBecauseOfOpenBug() throws Exception {
+  void lostEntriesAreAViolationWithTheTraceBesideTheStorage() throws Exception {
     cluster = new TestCluster(directory.resolve("cluster"), 3, ServerSettings.DEFAULTS);
     cluster.startNodes(0, 1, 2);
     cluster.waitUntilConfirmed(0, 1, 2);
@@ -164,9 +163,7 @@ class RestoreIT extends RollbackFixture {
     cluster.waitUntilConfirmed(follower);
     cluster.killNodes(0, 1, 2);
     ValidationResult result = cluster.validateTrace();
-    assertThat(result.verdict()).as("%s", result).isIn(Verdict.INCONCLUSIVE, Verdict.VIOLATION);
-    assertThatThrownBy(() -> assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION))
-        .as("expected failure: journal/bugs/trace-beside-storage-hides-violation.md")
-        .isInstanceOf(AssertionError.class);
+    assertThat(result.verdict()).as("%s", result).isEqualTo(Verdict.VIOLATION);
+    assertThat(result.violations().get(0).node()).isEqualTo(follower);
   }
 }

@@ -8,6 +8,12 @@ public sealed interface Event {
   /** Fact: the first event of an incarnation. Recovery begins. */
   record Started(DiskOrigin diskOrigin) implements Event {}
 
+  /**
+   * Fact: a disk of unknown origin is at least as new as the node's own event at that position. It
+   * may still lack what the node did later, if its trace was rolled back with it.
+   */
+  record DiskPositionRead(long storedIncarnation, long storedSequence) implements Event {}
+
   /** Where the disk of a new incarnation comes from. */
   enum DiskOrigin {
     /** The node's own disk, as the previous incarnation or formatting left it. */

@@ -23,6 +23,18 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
     return nodeDirectory.resolve("incarnation");
   }
 
+  /** Returns whether {@code nodeDirectory} holds storage that was saved with {@code position}. */
+  static boolean isStorageAt(Path nodeDirectory, TracePosition position) throws IOException {
+    return isFormatted(nodeDirectory)
+        && position.incarnation() > 0
+        && position.sequence() != TracePosition.UNKNOWN_SEQUENCE
+        && position.equals(TracePosition.readFile(getPositionFile(nodeDirectory)));
+  }
+
+  private static boolean isFormatted(Path nodeDirectory) {
+    return Files.exists(nodeDirectory.resolve("hard-state"));
+  }
+
   /**
    * Counts a start in {@code nodeDirectory}.
    *
@@ -34,9 +46,8 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
       Path nodeDirectory, TracePosition traced, Event.DiskOrigin assumedOrigin, Instant now)
       throws IOException {
     TracePosition stored = TracePosition.readFile(getPositionFile(nodeDirectory));
-    boolean formatted = Files.exists(nodeDirectory.resolve("hard-state"));
     Event.DiskOrigin origin = assumedOrigin;
-    if (!formatted) {
+    if (!isFormatted(nodeDirectory)) {
       origin = Event.DiskOrigin.REPLACED;
     } else if (stored.isBefore(traced)) {
       origin = Event.DiskOrigin.ROLLED_BACK;

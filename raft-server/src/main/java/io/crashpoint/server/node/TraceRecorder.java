@@ -64,14 +64,18 @@ public final class TraceRecorder {
                 () -> new TraceFile(nodeId, config, traceDirectory),
                 START_TIMEOUT,
                 "running without a trace");
+    TracePosition traced = file == null ? TracePosition.NONE : file.getInitialPosition();
     // A volume snapshot rolls back the storage and a trace beside it, which leaves no evidence.
+    boolean besideStorage = file != null && file.isOnDeviceOf(nodeDirectory);
+    boolean continuesTrace =
+        besideStorage
+            && assumedOrigin == Event.DiskOrigin.RETAINED
+            && Incarnation.isStorageAt(nodeDirectory, traced);
     Incarnation incarnation =
         Incarnation.countStart(
             nodeDirectory,
-            file == null ? TracePosition.NONE : file.getInitialPosition(),
-            file != null && file.isOnDeviceOf(nodeDirectory)
-                ? Event.DiskOrigin.UNKNOWN
-                : assumedOrigin,
+            traced,
+            besideStorage ? Event.DiskOrigin.UNKNOWN : assumedOrigin,
             Instant.now());
     if (file == null) {
       TraceRecorder recorder = new TraceRecorder(List::size);
@@ -82,6 +86,9 @@ public final class TraceRecorder {
         new TraceRecorder(events -> file.saveEvents(nodeDirectory, incarnation.number(), events));
     // Without this event the validator cannot hold the node to its earlier promises.
     recorder.recordEvent(new Event.Started(incarnation.diskOrigin()));
+    if (continuesTrace) {
+      recorder.recordEvent(new Event.DiskPositionRead(traced.incarnation(), traced.sequence()));
+    }
     recorder.flushWithTimeout(START_TIMEOUT);
     startThread(recorder::flushPeriodically);
     return recorder;

@@ -23,7 +23,9 @@ final class EventDispatcher {
   private EventDispatcher() {}
 
   static void dispatchEvent(Model model, NodeState node, Event event) {
-    if (event instanceof Event.StorageCalled || event instanceof Event.TimerFired) {
+    if (event instanceof Event.StorageCalled
+        || event instanceof Event.TimerFired
+        || event instanceof Event.DiskPositionRead) {
       return;
     }
     GapTracker.prepareEvent(model, node, event);

@@ -49,7 +49,10 @@ public final class UnorderedValidator {
   public static ValidationResult validateTrace(TraceManifest manifest, TraceSource source)
       throws IOException {
     try {
-      return validateCluster(manifest, source);
+      ValidationResult result = validateCluster(manifest, source);
+      return result.verdict() == Verdict.INCONCLUSIVE
+          ? OwnTraceCheck.refineVerdict(result, manifest, source)
+          : result;
     } catch (RestoreFoundException exception) {
       return new ValidationResult(
           Verdict.INCONCLUSIVE,
@@ -59,7 +62,7 @@ public final class UnorderedValidator {
     }
   }
 
-  private static ValidationResult validateCluster(TraceManifest manifest, TraceSource source)
+  static ValidationResult validateCluster(TraceManifest manifest, TraceSource source)
       throws IOException {
     History history = new History(manifest.initialConfiguration());
     var restorer = new SendRestorer();

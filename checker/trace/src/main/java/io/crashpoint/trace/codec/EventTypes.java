@@ -20,7 +20,8 @@ final class EventTypes {
           Event.BackupStarted.class,
           Event.BackupSaved.class,
           Event.ClusterRestored.class,
-          Event.ForeignMessageReceived.class);
+          Event.ForeignMessageReceived.class,
+          Event.DiskPositionRead.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

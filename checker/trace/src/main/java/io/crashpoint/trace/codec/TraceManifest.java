@@ -45,6 +45,7 @@ public record TraceManifest(
     return event instanceof Event.OperationStarted
             || event instanceof Event.SnapshotAcknowledged
             || event instanceof Event.OperatorAction
+            || event instanceof Event.DiskPositionRead
         ? 3
         : VERSION;
   }
