@@ -3,7 +3,7 @@
 ## Problem
 
 A state that no real disk produces is a false alarm; a real state that the model lacks is a missed bug. The evidence is
-the loop-image experiment on ext4, XFS and btrfs in `docs/disk-models.md`. It cannot show torn sectors or reordering
+the loop-image experiment on ext4, XFS and btrfs [below](#outcomes-on-real-file-systems). It cannot show torn sectors or reordering
 inside a drive, so those rules are assumptions, not measurements.
 
 Prior work, as summarised in the survey that preceded the design: ALICE's default model is deliberately weaker than
@@ -82,3 +82,30 @@ with one sync is never damaged, which is a miss rather than a false alarm.
 - We planted 16 bugs in the disk, one at a time. The tests caught 14. The survivors were a write into a hole kept without
   its journal prefix, and a synced truncation left pending; each got a test that catches it.
 - One run with another seed and 20 times the tries (2,000 programs of 200 calls against the real file system) passed.
+
+## Outcomes on real file systems
+
+These states were observed by copying a mounted loop image and mounting the copy (Linux 7.3, default mount options).
+"Lost" proves that a state is possible; "kept" is one observation. For each row, `MeasuredOutcomesTest` asserts the exact
+set of outcomes under `linux` and `portable`. The ext4 and XFS states are in the first, and all are in the second.
+
+| Row | Calls before the power loss | ext4 and XFS | btrfs |
+|---|---|---|---|
+| 1-3 | Create, write, `fsync` or `fdatasync`, also in a new directory; no directory sync | kept | kept |
+| 4 | Sync a temporary file, rename it over the old file | rename lost | rename lost |
+| 5 | As 4, then overwrite a log in another directory and `fdatasync` it | log kept, rename lost | both kept |
+| 6 | As 5, with an append | both kept | both kept |
+| 7 | As 4, then `fsync` the renamed file | kept | kept |
+| 8 | As 4, then `fdatasync` the renamed file | ext4: rename lost; XFS: kept | kept |
+| 9 | Unsynced data, rename to a new name, directory sync | empty file | empty file |
+| 10 | As 9, over an old file | ext4: new data; XFS: empty file | empty file |
+| 11 | Delete | file returns | file returns |
+| 12 | Delete, then create and sync a sibling | gone | file returns |
+| 14 | Move between directories, sync the target directory | moved | both names |
+| 16 | Create `a`, then create and sync `b` | `a` is empty | `a` is absent |
+| 17 | As 6, but the temporary file was committed earlier | both kept | log kept, rename lost |
+| 18 | Rename in one directory, delete in another, sync the second | both kept | deletion kept, rename lost |
+| 19 | Rename, then create and sync a sibling | both kept | rename lost |
+| 20-21 | As 14, with a sync of the source or of both | moved | moved |
+| 22 | Truncate, `fdatasync` | kept | kept |
+| 23 | As 5, with `fsync` | both kept | both kept |

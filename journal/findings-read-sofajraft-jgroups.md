@@ -71,7 +71,7 @@ had already survived a power loss, so the node should have restarted.
 
 The run has `sync-files` masks for `entries.raft` and `state_snapshot.raft`. The first keeps the deletion of `entries.raft`, and with
 it the earlier rename of `6.tmp`, because the journal keeps a prefix. Nothing had synced the data of `6.tmp`. XFS leaves the same state
-(row 10 of the [measured outcomes](../docs/disk-models.md#outcomes-on-real-file-systems)).
+(row 10 of the [measured outcomes](disk-crash-models.md#outcomes-on-real-file-systems)).
 
 The report lists what the loss would take without masks. `no-progress-6321fc33fa` shows this too: it lists A's snapshot as
 0 bytes long, and A restores that snapshot intact.

@@ -1,6 +1,6 @@
 # Five violations on a patched jgroups-raft are unexplained
 
-- State: open
+- State: not reproducible
 - Found by: [a campaign](../older-releases-and-hidden-bugs.md#the-patched-jgroups-raft)
 - Test: `MergeTest` for the stalls; none for the lost write, whose seed and build are lost
 

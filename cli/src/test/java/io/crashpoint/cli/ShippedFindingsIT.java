@@ -34,7 +34,7 @@ class ShippedFindingsIT {
 
   static List<Path> listFindingFiles() throws IOException {
     try (Stream<Path> files = Files.list(Launcher.ROOT.resolve("examples/findings"))) {
-      return files.sorted().toList();
+      return files.filter(file -> file.toString().endsWith(".yaml")).sorted().toList();
     }
   }
 

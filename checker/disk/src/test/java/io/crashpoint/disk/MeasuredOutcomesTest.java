@@ -11,8 +11,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * The states that ext4, XFS and btrfs left after a power cut, as tabulated in docs/disk-models.md.
- * Each row gives the exact set of outcomes of a model, so it also fails on a forbidden state.
+ * The states that ext4, XFS and btrfs left after a power cut, as tabulated in
+ * journal/disk-crash-models.md. Each row gives the exact set of outcomes of a model, so it also
+ * fails on a forbidden state.
  */
 class MeasuredOutcomesTest {
   private static final String INITIAL_FILES =

@@ -31,8 +31,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Reproduces the protocol defects in docs/findings.md with a real client, B, on the real file
- * system. Each test asserts the defective behavior, so it fails on a release that fixes it.
+ * Reproduces the protocol defects in examples/findings/kafka.md with a real client, B, on the real
+ * file system. Each test asserts the defective behavior, so it fails on a release that fixes it.
  */
 class ClientDefectsTest {
   private static final int A = 0;

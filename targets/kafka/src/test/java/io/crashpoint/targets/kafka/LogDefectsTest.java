@@ -46,8 +46,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Reproduces the storage defects in docs/findings.md on the real file system. Each test asserts the
- * defective behavior, so it fails on a release that fixes it.
+ * Reproduces the storage defects in examples/findings/kafka.md on the real file system. Each test
+ * asserts the defective behavior, so it fails on a release that fixes it.
  */
 class LogDefectsTest {
   private static final long VOTERS = 0b111;
