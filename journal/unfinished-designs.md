@@ -16,14 +16,6 @@ generated run makes one, and the model has no rule for it. A run also still lose
 - `Clients`, `ProgressSteps` and the liveness checks wait on applied indexes, and a probe waits for `reportRecovered`. Each needs a form without them.
 - A node cannot return at another address, a client cannot be partitioned, and a socket call is no preemption point.
 
-## Durable states
-
-- A flush must cover the applied index, although Ratis allows a lower one. `KeyValueStateMachine` would have to capture its digest at that past index.
-- A snapshot is one array. A stream needs checksummed frames after `SnapshotContent`'s header. Three libraries need its size first, and they push while
-  `restoreSnapshot` pulls, so it must be spooled to the simulated disk.
-- A probe compares no digests or flushed indexes.
-- Three stalls were seen with and without a workload, and were not traced: Ratis's "gap between entries", and rejected votes and appends of SOFAJRaft.
-
 ## Several groups
 
 `Cluster.addGroup` hosts a further group. [Processes and groups](processes-and-groups.md#what-still-assumes-one-group) lists what assumes one.

@@ -11,6 +11,11 @@ import java.util.random.RandomGenerator;
  */
 public final class RocksBankWorkload implements Workload {
   @Override
+  public String getName() {
+    return "rocks-bank";
+  }
+
+  @Override
   public byte[] createCommand(RandomGenerator random, int suggestedBytes) {
     return new byte[] {
       (byte) random.nextInt(RocksAccounts.ACCOUNT_COUNT),

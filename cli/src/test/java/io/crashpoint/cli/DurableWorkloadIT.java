@@ -1,14 +1,29 @@
 package io.crashpoint.cli;
 
+import static io.crashpoint.cli.WorkloadExample.Edit.replaceBody;
+import static io.crashpoint.cli.WorkloadExample.assertPass;
+import static io.crashpoint.cli.WorkloadExample.formatScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.cli.WorkloadExample.Edit;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Rule;
-import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.Prober;
+import io.crashpoint.triage.probe.RunPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,7 +32,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The example with two stores that is durable by itself, and correct and faulty variants of it. */
 class DurableWorkloadIT {
-  private static final Path EXAMPLE = Launcher.ROOT.resolve("examples/durable-workload");
+  private static final WorkloadExample EXAMPLE =
+      new WorkloadExample("durable-workload", "counters/Counters.java");
   private static final String LOST_FLUSH = "but the library may compact its log through";
   private static final String CRASH_AFTER_SNAPSHOT =
       "{elect: A}, {write: 12}, {catch_up: B}, {snapshot: B}, {wait: 1s}, {crash: B}, {wait: 1s}";
@@ -28,8 +44,6 @@ class DurableWorkloadIT {
   private static final Edit CLOSE_FLUSHES_ONE_STORE = replaceBody("closeState()", "flushStore(0);");
 
   @TempDir Path directory;
-
-  private record Edit(String original, String replacement) {}
 
   @ParameterizedTest
   @ValueSource(strings = {"raft", "ratis", "sofajraft"})
@@ -144,28 +158,134 @@ class DurableWorkloadIT {
         .assertStatus(0);
   }
 
-  private static void assertPass(RunOutcome outcome) {
-    assertThat(outcome.verdict())
-        .as("%s %s", outcome.violation(), outcome.message())
-        .isEqualTo(Verdict.PASS);
+  /** The state flushes by itself before its tenth command, and the snapshot follows the 15th. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ratisKeepsLogAfterFlushedPrefix(boolean isIndexTrue) throws IOException {
+    Edit prefix =
+        new Edit(
+            "public long computeDigest() {",
+            """
+            public long flushPrefix() { return %s; }
+            public long computeDigest() {"""
+                .formatted(isIndexTrue ? "flushedIndex" : "getAppliedIndex()"));
+    Edit backgroundFlush =
+        new Edit(
+            "public void applyCommand(long index, byte[] command) {",
+            """
+            public void applyCommand(long index, byte[] command) throws IOException {
+              if (++commandCount % 10 == 0) { flushState(); flushedIndex = getAppliedIndex(); }""");
+    Edit fields =
+        new Edit(
+            "private final Path directory;", "Path directory; long flushedIndex, commandCount;");
+    Edit noFullFlush =
+        new Edit(
+            "public void flushState() throws IOException {",
+            "public void flushState() throws IOException { if (commandCount == 15) { throw new IOException(\"full flush\"); }");
+    String steps =
+        """
+        {elect: A}, {isolate: C}, {write: 15}, {catch_up: B}, {snapshot: [A, B]}, {wait: 1s},
+        {crash: {nodes: B, kind: process-kill}}, {wait: 1s}, {write: 2}, {heal: C}, {catch_up: all}""";
+
+    RunOutcome outcome =
+        runSteps("ratis", steps, FIX, prefix, backgroundFlush, fields, noFullFlush);
+
+    if (isIndexTrue) {
+      assertPass(outcome);
+      assertThat(outcome.statistics().getSavedSnapshotCount()).isPositive();
+    } else {
+      assertDivergence(outcome, LOST_FLUSH);
+    }
+  }
+
+  /** The transfer takes far longer than the timeout that the settings alone would give. */
+  @Test
+  void passesSnapshotFarAboveItsPaddedSize() throws IOException {
+    Edit write =
+        new Edit(
+            "writeSnapshot(OutputStream output) throws IOException {",
+            "writeSnapshot(OutputStream output) throws IOException { output.write(new byte[6 << 20]);");
+    Edit read =
+        new Edit(
+            "long index, InputStream input) throws IOException {",
+            "long index, InputStream input) throws IOException { input.skipNBytes(6 << 20);");
+    String steps = "{elect: A}, {isolate: B}, {write: 40}, {snapshot: [A, C]}, {wait: 1s}";
+
+    RunOutcome outcome =
+        EXAMPLE.runScript(
+            directory,
+            "raft",
+            "network: {bandwidth: 50KB}, " + formatScript(steps),
+            FIX,
+            write,
+            read);
+
+    assertPass(outcome);
+    assertThat(outcome.statistics().getInstallCount()).isPositive();
+  }
+
+  /** Only the last node to apply the last write diverges, so no event of the run follows. */
+  @Test
+  void reportsDivergenceInLastEventOfRun() throws IOException {
+    Edit edit =
+        new Edit(
+            "public void applyCommand(long index, byte[] command) {",
+            "public void applyCommand(long index, byte[] command) { sums[0] += reopened ? 1 : 0;");
+    Edit reopen =
+        new Edit(
+            "this.directory = directory;",
+            "this.directory = directory; reopened = Files.exists(directory.resolve(\"store-0\"));");
+    Edit field = new Edit("private final Path directory;", "Path directory; boolean reopened;");
+    String script =
+        "cluster: {voters: 1}, steps: [{write: 2}, {snapshot: A}, {wait: 1s}, {crash: A}]";
+
+    assertDivergence(
+        EXAMPLE.runScript(directory, "raft", script, FIX, edit, reopen, field), "after apply");
+  }
+
+  /** No node crashes in the run, so only the probes open a state that was flushed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"correct", "not flushed", "wrong content"})
+  void probeJudgesWorkloadState(String variant) throws IOException {
+    Edit[] edits =
+        switch (variant) {
+          case "correct" -> new Edit[] {FIX};
+          case "not flushed" -> new Edit[0];
+          default ->
+              new Edit[] {FIX, new Edit("data.writeLong(sums[store])", "data.writeLong(-1)")};
+        };
+    String script = formatScript("{elect: A}, {write: 12}, {snapshot: A}, {wait: 1s}, {write: 2}");
+    List<CapturedCrashPoint> points = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          @Override
+          public void onCrashPoint(CrashPoint point) {
+            if (point.address().node() == 0) {
+              points.add(CapturedCrashPoint.capturePoint(point, new RunPosition(0, 0)));
+            }
+          }
+        };
+    try (Build build =
+        ScriptRuns.loadBuild(EXAMPLE.buildTarget(directory, "raft", edits).toString())) {
+      Scenario scenario = build.createScenario(ConfigReader.parse("s.yaml", "{" + script + "}"));
+      assertPass(Simulation.runScenario(build.target(), scenario, listener));
+      Prober prober = new Prober(scenario, true, false);
+      FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+
+      List<String> findingIds =
+          points.stream().map(point -> prober.probeCrash(point, kill).findingId()).toList();
+
+      assertThat(findingIds.stream().anyMatch(id -> id.startsWith("wrong-workload-state")))
+          .isEqualTo(!variant.equals("correct"));
+    }
   }
 
   private static void assertDivergence(RunOutcome outcome, String expectedText) {
-    assertThat(outcome.violation()).as(outcome.message()).isNotNull();
-    assertThat(outcome.violation().rule()).isEqualTo(Rule.WRONG_WORKLOAD_STATE);
-    assertThat(outcome.violation().message()).contains(expectedText);
-  }
-
-  /** Gives the method with {@code signature} a new body, and the original body another name. */
-  private static Edit replaceBody(String signature, String body) {
-    return new Edit(
-        signature, signature + " throws IOException { " + body + " } void original_" + signature);
+    WorkloadExample.assertViolation(outcome, Rule.WRONG_WORKLOAD_STATE, expectedText);
   }
 
   private RunOutcome runSteps(String target, String steps, Edit... edits) throws IOException {
-    try (Build build = ScriptRuns.loadBuild(buildTarget(target, edits).toString())) {
-      return ScriptRuns.runScript(build, "scenario_seed: 1, " + formatScript(steps));
-    }
+    return EXAMPLE.runScript(directory, target, formatScript(steps), edits);
   }
 
   private Launcher.Result runSweep(String phase, String steps, Edit... edits) throws IOException {
@@ -178,29 +298,9 @@ class DurableWorkloadIT {
             "check",
             "sweep.yaml",
             "--target",
-            buildTarget("raft", edits),
+            EXAMPLE.buildTarget(directory, "raft", edits),
             "--fail-fast",
             "--threads",
             2);
-  }
-
-  /** Only a step takes a snapshot. */
-  private static String formatScript(String steps) {
-    return "cluster: {voters: 3}, snapshot: {bytes: 1KB, interval: 0}, steps: [" + steps + "]";
-  }
-
-  private Path buildTarget(String target, Edit... edits) throws IOException {
-    Launcher launcher = new Launcher(directory);
-    launcher.runProcess(List.of("cp", "-RL", EXAMPLE.toString(), "example")).assertStatus(0);
-    Path sourceFile = directory.resolve("example/src/com/example/counters/Counters.java");
-    String source = Files.readString(sourceFile);
-    for (Edit edit : edits) {
-      assertThat(source).containsOnlyOnce(edit.original());
-      source = source.replace(edit.original(), edit.replacement());
-    }
-    Files.writeString(sourceFile, source);
-    String home = "CRASHPOINT_HOME=" + Launcher.ROOT;
-    launcher.runProcess(List.of("env", home, "example/build", target, "target")).assertStatus(0);
-    return directory.resolve("target");
   }
 }

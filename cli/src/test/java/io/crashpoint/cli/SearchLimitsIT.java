@@ -181,6 +181,7 @@ class SearchLimitsIT {
         "",
         0,
         Set.of(),
+        Set.of(),
         CrashPointCounts.ZERO,
         new long[] {feature.toKey()},
         List.of(),

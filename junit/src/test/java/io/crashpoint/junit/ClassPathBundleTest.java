@@ -3,6 +3,7 @@ package io.crashpoint.junit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.Workloads;
 import io.crashpoint.target.workload.Workload;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -41,7 +42,7 @@ class ClassPathBundleTest {
                 CrashpointTest.class.getAnnotation(CrashpointTarget.class),
                 loader.loadClass(className));
         LoadedTarget target = LoadedTarget.load(classPath.getBundle())) {
-      assertThat(target.getWorkload())
+      assertThat(target.getWorkloads().selectWorkload(Workloads.DEFAULT_NAME))
           .isNotNull()
           .extracting(workload -> workload.getClass().getName())
           .isEqualTo(className);

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * value with an exception, which any later run would report as a violation.
  */
 public final class LibrarySettingTrial {
-  private static final String SCRIPT = "steps: [elect, {write: 3}, snapshot]";
+  private static final String SCRIPT =
+      "{traffic: {workload: key-value}, steps: [elect, {write: 3}, snapshot]}";
 
   private LibrarySettingTrial() {}
 

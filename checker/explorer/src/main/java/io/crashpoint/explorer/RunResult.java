@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  *     before
  * @param message the cause of an inconclusive or error verdict
  * @param situations the {@link Situation#getBit} of each situation reached
+ * @param workloadSituations those that the workload defines, as WORKLOAD/SITUATION
  * @param preconditions those of the checks that the run reached
  * @param probedKeys the {@link Feature#toKey} of each feature that it added
  * @param recovery set only in a sweep
@@ -38,6 +39,7 @@ public record RunResult(
     List<RunFinding> findings,
     String message,
     long situations,
+    Set<String> workloadSituations,
     Set<Precondition> preconditions,
     CrashPointCounts crashPoints,
     long[] probedKeys,
@@ -63,6 +65,7 @@ public record RunResult(
         List.of(),
         ExceptionText.sanitizeText(message),
         0,
+        Set.of(),
         Set.of(),
         CrashPointCounts.ZERO,
         new long[0],

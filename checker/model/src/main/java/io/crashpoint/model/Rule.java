@@ -62,6 +62,11 @@ public enum Rule {
   WRONG_WORKLOAD_STATE(
       Severity.INCONSISTENCY,
       "A workload's state equals a replay of the committed commands through its applied index, and keeps what it flushed."),
+  WRONG_WORKLOAD_RESULT(
+      Severity.INCONSISTENCY,
+      "A workload's results equal those of a replay of the committed commands, and an exactly-once command takes effect once."),
+  WORKLOAD_INVARIANT(
+      Severity.INCONSISTENCY, "A workload's state and clients pass their own checks."),
   TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
   LEADER_WITHOUT_QUORUM(
       Severity.UNSAFE_PROTOCOL,

@@ -409,11 +409,11 @@ final class StateCases {
             "stalled",
             Script::createCluster,
             script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.STALLED, "", false))),
-        addStep(
-            Rule.WRONG_WORKLOAD_STATE,
-            "diverged",
-            Script::createCluster,
-            script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.DIVERGED, "", true))),
+        addWorkloadFailure(Rule.WRONG_WORKLOAD_STATE, "diverged", Event.FailureKind.DIVERGED),
+        addWorkloadFailure(
+            Rule.WRONG_WORKLOAD_RESULT, "wrong-result", Event.FailureKind.WRONG_RESULT),
+        addWorkloadFailure(
+            Rule.WORKLOAD_INVARIANT, "invariant-violated", Event.FailureKind.INVARIANT_VIOLATED),
         addStep(
             Rule.UNREQUESTED_REMOVAL,
             "removed-member",
@@ -432,5 +432,13 @@ final class StateCases {
             "leaked",
             Script::createCluster,
             script -> script.emitEvent(B, new Event.Failed(Event.FailureKind.LEAKED, "", false))));
+  }
+
+  private static RuleCase addWorkloadFailure(Rule rule, String cause, Event.FailureKind kind) {
+    return addStep(
+        rule,
+        cause,
+        Script::createCluster,
+        script -> script.emitEvent(B, new Event.Failed(kind, "", true)));
   }
 }

@@ -29,20 +29,13 @@ public final class TotalsChecks {
                   + Formats.formatNumber(fullSizeCount)
                   + " required"));
     }
-    List<String> missing = new ArrayList<>();
-    int requiredCount = 0;
-    for (Situation situation : Situation.values()) {
-      long minimum = computeMinimum(config, totals, situation);
-      requiredCount += minimum > 0 ? 1 : 0;
-      if (totals.getReachCount(situation) < minimum) {
-        missing.add(
-            ValueType.formatName(situation)
-                + " was reached in "
-                + Formats.formatCount(totals.getReachCount(situation), "run")
-                + " instead of "
-                + Formats.formatNumber(minimum));
-      }
-    }
+    List<ReachCount> required = listRequiredSituations(config, totals);
+    int requiredCount = required.size();
+    List<String> missing =
+        required.stream()
+            .filter(count -> count.runCount() < count.minimum())
+            .map(ReachCount::describeShortfall)
+            .toList();
     if (requiredCount > 0) {
       checks.add(
           Check.createRequirement(
@@ -53,6 +46,36 @@ public final class TotalsChecks {
                   : String.join("; ", missing)));
     }
     return checks;
+  }
+
+  private record ReachCount(String name, long runCount, long minimum) {
+    String describeShortfall() {
+      return "%s was reached in %s instead of %s"
+          .formatted(name, Formats.formatCount(runCount, "run"), Formats.formatNumber(minimum));
+    }
+  }
+
+  private static List<ReachCount> listRequiredSituations(
+      CampaignConfig config, CampaignTotals totals) {
+    List<ReachCount> counts = new ArrayList<>();
+    for (Situation situation : Situation.values()) {
+      counts.add(
+          new ReachCount(
+              ValueType.formatName(situation),
+              totals.getReachCount(situation),
+              computeMinimum(config, totals, situation)));
+    }
+    config
+        .policy()
+        .workloadSituations()
+        .forEach(
+            (name, minimum) ->
+                counts.add(
+                    new ReachCount(
+                        name,
+                        totals.getWorkloadReachCount(name),
+                        minimum.computeRunCount(totals.getCompletedCount()))));
+    return counts.stream().filter(count -> count.minimum() > 0).toList();
   }
 
   /** Returns the number of runs that must have reached {@code situation}. */

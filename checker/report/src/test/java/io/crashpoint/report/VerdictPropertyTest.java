@@ -290,6 +290,7 @@ class VerdictPropertyTest {
         "",
         -1L,
         Set.of(),
+        Set.of(),
         CrashPointCounts.ZERO,
         new long[0],
         List.of(),

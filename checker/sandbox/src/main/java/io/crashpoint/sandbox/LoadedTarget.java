@@ -8,7 +8,6 @@ import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.target.Target;
-import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.ClaimLevel;
 import java.io.Closeable;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A target in its own class loader. One instance serves every run and every thread. */
 public final class LoadedTarget implements Closeable {
@@ -29,7 +27,7 @@ public final class LoadedTarget implements Closeable {
 
   private final List<LoadedTarget> earlierBuilds;
 
-  private final @Nullable Workload workload;
+  private final Workloads workloads;
   private final LazyTarget saltedCopy;
   private final LazyTarget instrumentedCopy;
 
@@ -38,14 +36,14 @@ public final class LoadedTarget implements Closeable {
       TargetClassLoader loader,
       LibraryCode libraryCode,
       Target target,
-      @Nullable Workload workload,
+      Workloads workloads,
       LazyTarget saltedCopy,
       List<LoadedTarget> earlierBuilds) {
     this.saltedCopy = saltedCopy;
     instrumentedCopy =
         new LazyTarget(() -> load(bundle, CoverageLevel.FULL, new RewrittenClasses()));
     this.bundle = bundle;
-    this.workload = workload;
+    this.workloads = workloads;
     this.earlierBuilds = earlierBuilds;
     this.loader = loader;
     this.libraryCode = libraryCode;
@@ -74,7 +72,7 @@ public final class LoadedTarget implements Closeable {
     LoadedTarget build = loadBuild(bundle, level, classes);
     try {
       checkDeclarations(bundle, build.target);
-      if (build.workload != null) {
+      if (!build.workloads.listWorkloads().isEmpty()) {
         // Every run needs it, so a failure to load it is an error of the input.
         var unused = build.getSaltedCopy();
       }
@@ -83,7 +81,7 @@ public final class LoadedTarget implements Closeable {
           build.loader,
           build.libraryCode,
           build.target,
-          build.workload,
+          build.workloads,
           build.saltedCopy,
           bundle.listEarlierBundles().stream()
               .map(earlier -> load(earlier, CoverageLevel.NONE, new RewrittenClasses()))
@@ -135,7 +133,7 @@ public final class LoadedTarget implements Closeable {
                     () ->
                         new ServiceConfigurationError(
                             "its adapter has no META-INF/services/" + Target.class.getName())),
-            loadWorkload(loader),
+            new Workloads(loader),
             new LazyTarget(() -> loadSaltedCopy(bundle)),
             List.of());
       } catch (ServiceConfigurationError | LinkageError error) {
@@ -149,22 +147,8 @@ public final class LoadedTarget implements Closeable {
     }
   }
 
-  private static @Nullable Workload loadWorkload(TargetClassLoader loader) {
-    List<Workload> workloads =
-        ServiceLoader.load(Workload.class, loader).stream()
-            .map(ServiceLoader.Provider::get)
-            .toList();
-    if (workloads.size() > 1) {
-      throw new ServiceConfigurationError(
-          "its jars provide several workloads, expected at most one: "
-              + workloads.stream().map(workload -> workload.getClass().getName()).toList());
-    }
-    return workloads.isEmpty() ? null : workloads.get(0);
-  }
-
-  /** Returns the workload that the jars provide, or null for the built-in key-value store. */
-  public @Nullable Workload getWorkload() {
-    return workload;
+  public Workloads getWorkloads() {
+    return workloads;
   }
 
   /**
@@ -185,7 +169,7 @@ public final class LoadedTarget implements Closeable {
   /** Returns a view that calls {@code wrapper}, which delegates to {@link #getTarget}. */
   public LoadedTarget withTarget(Target wrapper) {
     return new LoadedTarget(
-        bundle, loader, libraryCode, wrapper, workload, saltedCopy, earlierBuilds);
+        bundle, loader, libraryCode, wrapper, workloads, saltedCopy, earlierBuilds);
   }
 
   /** Returns a second copy of this build with {@link CoverageLevel#FULL}, which runs slower. */
@@ -216,11 +200,12 @@ public final class LoadedTarget implements Closeable {
 
   /**
    * Returns whether the class with the binary name {@code className} is in a library jar, or in or
-   * below the package of the workload.
+   * below the package of a workload.
    */
   public boolean isLibraryClass(String className) {
     return loader.isLibraryClass(className)
-        || (workload != null && className.startsWith(workload.getClass().getPackageName() + "."));
+        || workloads.listWorkloads().stream()
+            .anyMatch(workload -> className.startsWith(workload.getClass().getPackageName() + "."));
   }
 
   public boolean isAdapterClass(String className) {

@@ -54,7 +54,8 @@ final class ClusterRun {
     operator = earlier == null ? new Operator() : earlier.operator;
     restoreSteps = new RestoreSteps(context, group, operator);
     runner = new StepRunner(context, group, clients, recorder, restoreSteps);
-    replay = context.target().getWorkload() == null ? null : new ReplayCheck(context, group);
+    replay =
+        context.getWorkload() == null ? null : new ReplayCheck(context, group, clients, recorder);
   }
 
   void startNodes() {
@@ -73,6 +74,13 @@ final class ClusterRun {
     ClusterRun next = new ClusterRun(restore.context(), nextRecorder, nextCluster, this);
     next.startNodes();
     return next;
+  }
+
+  /** Judges what the last step observed last. */
+  void finishChecks() {
+    if (replay != null) {
+      replay.runPendingChecks();
+    }
   }
 
   /** Describes the first scripted step that had to complete and did not; null if there is none. */

@@ -2,15 +2,17 @@ package io.crashpoint.target;
 
 import io.crashpoint.target.internal.AttachedState;
 import io.crashpoint.target.internal.SnapshotContent;
+import io.crashpoint.target.internal.SnapshotPayload;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,10 @@ public final class KeyValueStateMachine {
   private final Consumer<Event> recorder;
   private final Consumer<StateMachineCall> callListener;
   private final @Nullable AttachedState workload;
+
+  /** With a workload, the digest after each command since the last capture or restore. */
+  private final NavigableMap<Long, StateDigest> digestsByIndex = new TreeMap<>();
+
   private Map<String, byte[]> values = new LinkedHashMap<>();
   private StateDigest digest = StateDigest.EMPTY;
 
@@ -62,7 +68,7 @@ public final class KeyValueStateMachine {
     boolean successful = updateValues(index, commandBytes, command);
     // A workload's storage calls may suspend the thread, which must not hold the monitor then.
     if (workload != null && command != null) {
-      workload.applyCommand(index, command.value());
+      workload.applyCommand(index, command.id(), command.value());
     }
     return successful;
   }
@@ -73,6 +79,9 @@ public final class KeyValueStateMachine {
     long stateDigest = Digests.extendState(digest.digest(), commandHash);
     recorder.accept(new Event.Applied(index, commandHash, stateDigest));
     digest = new StateDigest(index, stateDigest, digest.intact());
+    if (workload != null) {
+      digestsByIndex.put(index, digest);
+    }
     if (commandHash == Digests.CLEAR_COMMAND_HASH) {
       values.clear();
     }
@@ -114,24 +123,51 @@ public final class KeyValueStateMachine {
 
   /** Captures the present state. Later commands do not change what the source returns. */
   public SnapshotSource captureSnapshot() {
+    return captureState(AttachedState.APPLIED_INDEX);
+  }
+
+  /**
+   * Captures a snapshot for a library that can save one below its applied index. It covers the
+   * commands of {@link SnapshotSource#getState}: all of them, unless a workload has flushed fewer.
+   */
+  public SnapshotSource captureFlushedSnapshot() {
+    return captureState(getFirstUncapturedIndex());
+  }
+
+  private synchronized long getFirstUncapturedIndex() {
+    return digestsByIndex.isEmpty() ? AttachedState.APPLIED_INDEX : digestsByIndex.firstKey();
+  }
+
+  private SnapshotSource captureState(long minimumIndex) {
     callListener.accept(StateMachineCall.CAPTURE);
-    Supplier<byte[]> workloadSnapshot = workload == null ? null : workload.captureSnapshot();
+    AttachedState.Capture capture =
+        workload == null ? null : workload.captureSnapshot(minimumIndex);
     synchronized (this) {
-      StateDigest captured = digest;
+      Map.Entry<Long, StateDigest> covered =
+          capture == null || minimumIndex == AttachedState.APPLIED_INDEX
+              ? null
+              : digestsByIndex.floorEntry(capture.coveredIndex());
+      StateDigest captured = covered == null ? digest : covered.getValue();
+      digestsByIndex.headMap(captured.lastCommandIndex(), true).clear();
       recorder.accept(new Event.SnapshotCaptured(captured));
-      if (workloadSnapshot != null) {
-        return new SnapshotSource(
-            captured,
-            () -> encodeHeader(captured, Map.of(AttachedState.KEY, workloadSnapshot.get())),
-            callListener);
+      if (capture != null) {
+        return new SnapshotSource(captured, () -> writeWorkload(captured, capture), callListener);
       }
-      byte[] header = encodeHeader(captured, values);
-      return new SnapshotSource(captured, () -> header, callListener);
+      SnapshotSource.Content content = encodeContent(captured, values, new SnapshotPayload());
+      return new SnapshotSource(captured, () -> content, callListener);
     }
   }
 
-  private byte[] encodeHeader(StateDigest state, Map<String, byte[]> stateValues) {
-    return new SnapshotContent(state, stateValues).encode(snapshotBytes);
+  private SnapshotSource.Content writeWorkload(StateDigest state, AttachedState.Capture capture) {
+    SnapshotPayload payload = capture.writer().get();
+    return encodeContent(state, Map.of(AttachedState.KEY, payload.createDescriptor()), payload);
+  }
+
+  private SnapshotSource.Content encodeContent(
+      StateDigest state, Map<String, byte[]> stateValues, SnapshotPayload payload) {
+    return new SnapshotSource.Content(
+        new SnapshotContent(state, stateValues).encode(snapshotBytes, payload.getByteCount()),
+        payload);
   }
 
   /**
@@ -160,15 +196,19 @@ public final class KeyValueStateMachine {
     return new StateDigest(index, Digests.EMPTY_STATE, true);
   }
 
-  void replaceState(SnapshotContent content, long byteCount) {
-    byte[] workloadSnapshot = content.values().get(AttachedState.KEY);
+  boolean hasWorkload() {
+    return workload != null;
+  }
+
+  void replaceState(SnapshotContent content, @Nullable SnapshotPayload payload, long byteCount) {
     synchronized (this) {
       recorder.accept(new Event.SnapshotRestored(content.digest(), byteCount));
       values = content.values();
       digest = content.digest();
+      digestsByIndex.clear();
     }
-    if (workload != null && workloadSnapshot != null && content.digest().intact()) {
-      workload.restoreSnapshot(workloadSnapshot);
+    if (workload != null && payload != null && content.digest().intact()) {
+      workload.restoreSnapshot(payload.openStream());
     }
   }
 }

@@ -1,12 +1,15 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.internal.AttachedState;
 import io.crashpoint.target.internal.SnapshotContent;
 import io.crashpoint.target.internal.SnapshotPadding;
+import io.crashpoint.target.internal.SnapshotPayload;
 import io.crashpoint.trace.StateDigest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +22,7 @@ public final class SnapshotSink {
   private final KeyValueStateMachine stateMachine;
   private final Consumer<StateMachineCall> callListener;
   private final @Nullable StateDigest emptyState;
+  private final SnapshotPayload payload = new SnapshotPayload();
   private ByteBuffer header = ByteBuffer.allocate(SnapshotContent.MIN_HEADER_BYTES);
   private int headerBytes = SnapshotContent.MIN_HEADER_BYTES;
   private long totalBytes;
@@ -26,6 +30,7 @@ public final class SnapshotSink {
   private boolean damaged;
   private @Nullable SnapshotContent content;
   private @Nullable SnapshotPadding padding;
+  private byte @Nullable [] payloadDescriptor;
 
   /** {@code emptyState} is what a snapshot of zero bytes restores; null if that is damage. */
   SnapshotSink(
@@ -47,6 +52,10 @@ public final class SnapshotSink {
       if (header.position() == headerBytes) {
         parseHeader();
       }
+    }
+    if (payloadDescriptor != null) {
+      payload.writeBytes(
+          source, SnapshotPayload.getByteCount(payloadDescriptor) - payload.getByteCount());
     }
     if (padding != null && !damaged) {
       int length = source.remaining();
@@ -85,6 +94,8 @@ public final class SnapshotSink {
     if (byteCount == 0 && emptyState != null) {
       content = new SnapshotContent(emptyState, new LinkedHashMap<>());
     }
+    damaged |=
+        payloadDescriptor != null && !Arrays.equals(payloadDescriptor, payload.createDescriptor());
     SnapshotContent restored =
         content == null ? new SnapshotContent(StateDigest.EMPTY, new LinkedHashMap<>()) : content;
     if (content == null || damaged || byteCount != totalBytes) {
@@ -94,7 +105,7 @@ public final class SnapshotSink {
               new StateDigest(digest.lastCommandIndex(), digest.digest(), false),
               restored.values());
     }
-    stateMachine.replaceState(restored, byteCount);
+    stateMachine.replaceState(restored, payloadDescriptor == null ? null : payload, byteCount);
   }
 
   /**
@@ -102,7 +113,6 @@ public final class SnapshotSink {
    * end.
    */
   private void parseHeader() {
-
     headerBytes = header.getInt(SnapshotContent.HEADER_SIZE_OFFSET);
     totalBytes = header.getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
     if (header.getInt(0) != SnapshotContent.FORMAT_VERSION || headerBytes < header.position()) {
@@ -110,6 +120,9 @@ public final class SnapshotSink {
     } else if (headerBytes == header.position()) {
       content = SnapshotContent.decode(header.array());
       damaged = content == null;
+      if (content != null && stateMachine.hasWorkload()) {
+        payloadDescriptor = content.values().get(AttachedState.KEY);
+      }
       padding = new SnapshotPadding(header.getLong(SnapshotContent.DIGEST_OFFSET));
     }
   }

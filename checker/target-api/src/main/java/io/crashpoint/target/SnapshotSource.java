@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import io.crashpoint.target.internal.SnapshotContent;
 import io.crashpoint.target.internal.SnapshotPadding;
+import io.crashpoint.target.internal.SnapshotPayload;
 import io.crashpoint.trace.StateDigest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -19,23 +20,27 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotSource {
   static final int BUFFER_BYTES = 1 << 18;
 
+  /** The bytes before the padding. */
+  record Content(byte[] header, SnapshotPayload payload) {}
+
   private final StateDigest state;
-  private final Supplier<byte[]> headerEncoder;
+  private final Supplier<Content> contentWriter;
   private final Consumer<StateMachineCall> callListener;
   private final SnapshotPadding padding;
-  private byte @Nullable [] encodedHeader;
+  private @Nullable Content content;
   private boolean discarded;
   private long offset;
 
   SnapshotSource(
-      StateDigest state, Supplier<byte[]> headerEncoder, Consumer<StateMachineCall> callListener) {
+      StateDigest state, Supplier<Content> contentWriter, Consumer<StateMachineCall> callListener) {
     this.state = state;
-    this.headerEncoder = headerEncoder;
+    this.contentWriter = contentWriter;
     this.callListener = callListener;
     padding = new SnapshotPadding(state.digest());
   }
 
-  StateDigest getState() {
+  /** Returns the digest of the commands that the snapshot covers. */
+  public StateDigest getState() {
     return state;
   }
 
@@ -43,16 +48,18 @@ public final class SnapshotSource {
     discarded = true;
   }
 
-  private byte[] getHeader() {
-    if (encodedHeader == null) {
-      encodedHeader = headerEncoder.get();
+  private Content getContent() {
+    if (content == null) {
+      content = contentWriter.get();
     }
-    return encodedHeader;
+    return content;
   }
 
   /** Returns the size of the whole snapshot. */
   public long getTotalBytes() {
-    return discarded ? 0 : ByteBuffer.wrap(getHeader()).getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
+    return discarded
+        ? 0
+        : ByteBuffer.wrap(getContent().header()).getLong(SnapshotContent.TOTAL_SIZE_OFFSET);
   }
 
   /** Returns the remaining bytes in arrays of at most {@code chunkBytes}. */
@@ -78,13 +85,15 @@ public final class SnapshotSource {
     if (offset == totalBytes) {
       return -1;
     }
-    byte[] header = getHeader();
+    byte[] header = getContent().header();
     int byteCount = (int) Math.min(destination.remaining(), totalBytes - offset);
     int headerByteCount = (int) Math.max(0, Math.min(byteCount, header.length - offset));
     if (headerByteCount > 0) {
       destination.put(header, (int) offset, headerByteCount);
     }
-    padding.copyTo(destination, byteCount - headerByteCount);
+    int payloadByteCount =
+        getContent().payload().readBytes(destination, byteCount - headerByteCount);
+    padding.copyTo(destination, byteCount - headerByteCount - payloadByteCount);
     offset += byteCount;
     return byteCount;
   }

@@ -73,12 +73,18 @@ public sealed interface Event {
     /** A backup tool failed without a fault, or changed a directory that it exported. */
     TOOL_FAILED,
     /** A power loss, or an interrupted later backup, destroyed a backup that was reported saved. */
-    BACKUP_LOST;
+    BACKUP_LOST,
+    /** A workload's result differs from the replay's, or a retry had another effect or result. */
+    WRONG_RESULT,
+    /** A workload's own check of its state or of a result failed. */
+    INVARIANT_VIOLATED;
 
     /** Returns whether a fault or a mask can make such a failure legal. */
     public boolean isExemptible() {
       return this != HUNG
           && this != DIVERGED
+          && this != WRONG_RESULT
+          && this != INVARIANT_VIOLATED
           && this != REMOVED_MEMBER
           && this != ACTIVE_AFTER_STOP
           && this != TOOL_FAILED

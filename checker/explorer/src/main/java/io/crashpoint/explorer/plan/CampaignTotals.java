@@ -46,6 +46,7 @@ public final class CampaignTotals {
   private final long[] verdictCounts = new long[Verdict.values().length];
   private final long[] situationCounts = new long[Situation.values().length];
   private final long[] preconditionCounts = new long[Precondition.values().length];
+  private final Map<String, Long> workloadSituationCounts = new TreeMap<>();
   private final Map<Integer, Long> profileRunCounts = new TreeMap<>();
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final SweepTotals sweep = new SweepTotals();
@@ -92,6 +93,9 @@ public final class CampaignTotals {
   void addResult(CampaignConfig config, RunTask task, RunResult result, boolean productive) {
     addResult(result);
     profileRunCounts.merge(task.schedule().profileIndex(), 1L, Long::sum);
+    result.workloadSituations().stream()
+        .filter(name -> config.policy().workloadSituations().containsKey(name))
+        .forEach(name -> workloadSituationCounts.merge(name, 1L, Long::sum));
     maskedCount += task.schedule().masks().isEmpty() ? 0 : 1;
     guidedCount += task.originClassHash() == 0 ? 0 : 1;
     productiveRunCount += productive ? 1 : 0;
@@ -121,6 +125,8 @@ public final class CampaignTotals {
         preconditionCounts, index -> preconditionCounts[index] + task.preconditionCounts[index]);
     task.profileRunCounts.forEach(
         (index, count) -> profileRunCounts.merge(index, count, Long::sum));
+    task.workloadSituationCounts.forEach(
+        (name, count) -> workloadSituationCounts.merge(name, count, Long::sum));
     deferredViolations.addViolations(task.deferredViolations);
     sweep.addTotals(task.sweep);
     stateSample.addSample(task.stateSample);
@@ -272,6 +278,11 @@ public final class CampaignTotals {
   /** Returns the number of runs that reached {@code situation}. */
   public long getReachCount(Situation situation) {
     return situationCounts[situation.ordinal()];
+  }
+
+  /** Returns the number of runs that reached a workload's situation that the policy requires. */
+  public long getWorkloadReachCount(String name) {
+    return workloadSituationCounts.getOrDefault(name, 0L);
   }
 
   /** Returns the number of runs that reached {@code precondition}. */

@@ -111,7 +111,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
       return;
     }
     CapturedCrashPoint captured = CapturedCrashPoint.capturePoint(point, position);
-    CrashKey.Promises promises = CrashKey.Promises.create(captured.obligation());
+    CrashKey.Promises promises = CrashKey.Promises.create(captured);
     if (!faults.isEmpty()
         && point.disk().getVersion() == lastDiskVersion
         && promises.equals(lastPromises)) {
@@ -147,7 +147,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private CrashKey describeCrash(CapturedCrashPoint point, FaultEffect effect) {
     DiskImage image =
         point.disk().createImage(scenario.settings().getDiskModel(effect.kind()), effect.loss());
-    return CrashKey.create(effect.kind(), image, point.obligation());
+    return CrashKey.create(effect.kind(), image, point);
   }
 
   private void requireRun(CapturedCrashPoint point, FaultEffect effect) {
@@ -303,9 +303,9 @@ final class ExhaustiveStrategy implements SearchStrategy {
     if (check.violation() != null) {
       return RecoveryAnswer.DISK_REPLACED;
     }
-    return point.nextSetup().target().getWorkload() == null
-        ? createAnswer(state, check)
-        : RecoveryAnswer.WORKLOAD_UNCHECKED;
+    return point.nextSetup().hasWorkload()
+        ? RecoveryAnswer.WORKLOAD_UNCHECKED
+        : createAnswer(state, check);
   }
 
   /** Returns whether no crash in the first crash's recovery leads to a violation. */

@@ -10,8 +10,10 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.node.WorkloadTrace;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +43,9 @@ final class SecondCrashFilter {
 
   private final Scenario scenario;
 
-  /** The value is empty if the recovery failed. */
-  private final Map<CrashKey.Disk, Optional<Outcome>> outcomesByDisk = new HashMap<>();
+  /** The value gives the outcome under an obligation, which is empty if the recovery fails. */
+  private final Map<CrashKey.Disk, Function<WorkloadObligation, Optional<Outcome>>> outcomesByDisk =
+      new HashMap<>();
 
   private final Set<CrashKey> crashes = new HashSet<>();
   private final Set<Outcome> testedOutcomes = new HashSet<>();
@@ -68,7 +72,7 @@ final class SecondCrashFilter {
   /** Returns whether the cluster must run the crash with {@code effect} at {@code point}. */
   boolean addSecondCrash(CapturedCrashPoint point, FaultEffect effect) {
     DiskImage image = createImage(point.disk(), effect);
-    if (!crashes.add(CrashKey.create(effect.kind(), image, point.obligation()))) {
+    if (!crashes.add(CrashKey.create(effect.kind(), image, point))) {
       return false;
     }
     return !isolationValid
@@ -108,9 +112,11 @@ final class SecondCrashFilter {
 
   private Optional<Outcome> findOutcome(
       CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
-    return outcomesByDisk.computeIfAbsent(
-        new CrashKey.Disk(effect.kind(), image.getFingerprint()),
-        disk -> recoverImage(point, effect, image));
+    return outcomesByDisk
+        .computeIfAbsent(
+            new CrashKey.Disk(effect.kind(), image.getFingerprint()),
+            disk -> recoverImage(point, effect, image))
+        .apply(point.workload());
   }
 
   private static IsolatedNode.Recovery probeRecovery(
@@ -126,18 +132,21 @@ final class SecondCrashFilter {
         /* capturePoints= */ true);
   }
 
-  private static Optional<Outcome> recoverImage(
+  private static Function<WorkloadObligation, Optional<Outcome>> recoverImage(
       CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
     IsolatedNode.Recovery recovery = probeRecovery(point, effect, image);
     RecoveredState state = recovery.state();
     if (state == null) {
-      return Optional.empty();
+      return obligation -> Optional.empty();
     }
     DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
-    return Optional.of(
+    Outcome outcome =
         new Outcome(
             state,
             finalDisk.listFiles(),
-            finalDisk.createImage(DiskModel.LINUX, Loss.NONE).getFingerprint()));
+            finalDisk.createImage(DiskModel.LINUX, Loss.NONE).getFingerprint());
+    WorkloadTrace workload = recovery.workload();
+    return obligation ->
+        workload.findProblem(obligation) == null ? Optional.of(outcome) : Optional.empty();
   }
 }

@@ -6,6 +6,7 @@ import io.crashpoint.model.RuleCoverage;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.Workloads;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
@@ -14,6 +15,7 @@ import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
@@ -312,7 +314,7 @@ public final class TargetVerifier {
             CompletableFuture.supplyAsync(
                     () ->
                         RecordedRun.recordScenario(
-                            target, factory.createScenario(schedule), "the run of seed " + seed),
+                            target, createScenario(factory, schedule), "the run of seed " + seed),
                     threads)
                 .thenApply(
                     run -> Optional.ofNullable(findDifference(seed, expected, run.events()))));
@@ -348,7 +350,7 @@ public final class TargetVerifier {
 
   private RecordedRun recordSchedule(
       LoadedTarget loaded, ScenarioFactory factory, Schedule schedule) {
-    Scenario scenario = factory.createScenario(schedule);
+    Scenario scenario = createScenario(factory, schedule);
     lastScenarioText = ScenarioWriter.formatScenario(bundle.name(), scenario, new TreeMap<>());
     return RecordedRun.recordScenario(
         loaded, scenario, "the run of seed " + factory.formatSeed(schedule));
@@ -365,7 +367,16 @@ public final class TargetVerifier {
 
   private Scenario parseScenario(String script) {
     CampaignConfig config = ConfigReader.parse("built-in scenario", formatScript(script));
-    return new ScenarioFactory(config, target.getTarget(), buildId)
-        .createScenario(Schedule.createFresh(0, 1));
+    return createScenario(
+        new ScenarioFactory(config, target.getTarget(), buildId), Schedule.createFresh(0, 1));
+  }
+
+  /** Only a profile can choose among several workloads, so the adapter is then verified alone. */
+  private Scenario createScenario(ScenarioFactory factory, Schedule schedule) {
+    Scenario scenario = factory.createScenario(schedule);
+    return target.getWorkloads().listWorkloads().size() <= 1
+        ? scenario
+        : scenario.withSettings(
+            scenario.settings().withValue(TrafficSettings.WORKLOAD, Workloads.KEY_VALUE_NAME));
   }
 }

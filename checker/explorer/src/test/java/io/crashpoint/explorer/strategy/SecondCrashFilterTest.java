@@ -78,6 +78,7 @@ class SecondCrashFilterTest {
                   disk,
                   point.roles(),
                   point.validator(),
+                  point.workload(),
                   point.nextSetup(),
                   point.time()),
               new RunPosition(0, 0));
@@ -126,7 +127,7 @@ class SecondCrashFilterTest {
     Files.createFile(disk.getRoot().resolve(fileName));
     CapturedCrashPoint point = points.get(pointIndex);
     return point.withRecoveryPoint(
-        new IsolatedNode.RecoveryPoint(0, 0, disk.captureState(), point.time(), null));
+        new IsolatedNode.RecoveryPoint(0, 0, disk.captureState(), point.time(), null, false));
   }
 
   private InjectedFault createFirstCrash() {

@@ -66,6 +66,10 @@ public enum Precondition {
 
   // The simulator's checks, which end an incarnation with a failure.
   WORKLOAD_REPLAY(Rule.WRONG_WORKLOAD_STATE, "a comparison of a workload's state with its replay"),
+  WORKLOAD_RESULT(Rule.WRONG_WORKLOAD_RESULT, "a result of a workload's command"),
+  WORKLOAD_QUERY(Rule.WRONG_WORKLOAD_RESULT, "a result of a workload's query"),
+  WORKLOAD_RETRY(Rule.WRONG_WORKLOAD_RESULT, "a second copy of an exactly-once command"),
+  WORKLOAD_INVARIANTS(Rule.WORKLOAD_INVARIANT, "a workload's check of its invariants"),
   INPUT_IN_RECOVERY(
       Rule.ACTIVE_BEFORE_RECOVERY, "a message or a client call for a node in recovery"),
   FINAL_WRITE(Rule.NO_PROGRESS, "a write after the last fault"),

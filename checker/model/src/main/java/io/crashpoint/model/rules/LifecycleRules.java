@@ -226,6 +226,8 @@ public final class LifecycleRules {
       case STALLED -> recovering ? SubCase.RECOVERY_STALLED : SubCase.STALLED;
       case LEAKED -> recovering ? SubCase.RECOVERY_LEAKED : SubCase.LEAKED;
       case DIVERGED -> SubCase.DIVERGED;
+      case WRONG_RESULT -> SubCase.WRONG_RESULT;
+      case INVARIANT_VIOLATED -> SubCase.INVARIANT_VIOLATED;
       case REMOVED_MEMBER -> SubCase.REMOVED_MEMBER;
       case ACTIVE_AFTER_STOP -> SubCase.ACTIVE_AFTER_STOP;
       case TOOL_FAILED -> SubCase.TOOL_FAILED;

@@ -34,6 +34,14 @@ public final class MonitorCalls {
     }
   }
 
+  /** For a handler that is not rewritten: a killed platform thread must wake no other thread. */
+  public static void exitMonitorUnlessKilled(Object object) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null && scheduler.getHost().isAlive()) {
+      scheduler.getMonitors().exitMonitor(object);
+    }
+  }
+
   /** Waits until no other thread holds {@code receiver}, if that is a {@link StringBuffer}. */
   public static void awaitStringBuffer(@Nullable Object receiver) {
     if (receiver instanceof StringBuffer) {

@@ -158,6 +158,12 @@ public final class Sandbox {
     }
   }
 
+  /** Like {@link #restoreRunState}, but also forgets an escape since then. */
+  public void revertRunState(Object state) {
+    escape = null;
+    restoreRunState(state);
+  }
+
   /** Allows the running task {@code iterations} more iterations, whatever they cost. */
   public void extendBudget(long iterations) {
     extraIterations += iterations;

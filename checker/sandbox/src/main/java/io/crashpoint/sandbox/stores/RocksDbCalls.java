@@ -10,7 +10,6 @@ import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxedProcess;
-import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.trace.Digests;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -46,11 +45,7 @@ public final class RocksDbCalls {
       try {
         operation.run();
       } finally {
-        // A killed platform thread must wake no other thread.
-        ThreadScheduler scheduler = ThreadScheduler.findCurrent();
-        if (scheduler != null && scheduler.getHost().isAlive()) {
-          MonitorCalls.exitMonitor(monitor);
-        }
+        MonitorCalls.exitMonitorUnlessKilled(monitor);
       }
     }
   }

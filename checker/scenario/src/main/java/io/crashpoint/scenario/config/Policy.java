@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param canary a mutant's name or jar, which the campaign's profiles must catch; or null
  * @param supportedSituations minimums that apply unless the target's declarations rule them out
+ * @param workloadSituations minimums by WORKLOAD/SITUATION, in lower case with hyphens
  * @param fullSizeRuns the runs that must be full-size
  * @param repeatedRunCount the largest number of runs that are repeated to check determinism
  * @param includes further campaign files, as the file spells them
@@ -20,6 +21,7 @@ public record Policy(
     @Nullable String canary,
     SortedMap<Situation, Minimum> situations,
     SortedMap<Situation, Minimum> supportedSituations,
+    SortedMap<String, Minimum> workloadSituations,
     Minimum fullSizeRuns,
     int repeatedRunCount,
     List<Mute> mutes,

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class PolicyReader {
           "require.canary",
           "require.situations",
           "require.supported_situations",
+          "require.workload_situations",
           "require.full_size",
           "require.repeated_runs",
           "muted",
@@ -39,6 +41,7 @@ final class PolicyReader {
 
   private final SortedMap<Situation, Policy.Minimum> situations = new TreeMap<>();
   private final SortedMap<Situation, Policy.Minimum> supportedSituations = new TreeMap<>();
+  private final SortedMap<String, Policy.Minimum> workloadSituations = new TreeMap<>();
   private @Nullable String canary;
   private Policy.Minimum fullSizeRuns = new Policy.Minimum(0, 0);
   private int repeatedRunCount = DEFAULT_REPEATED_RUN_COUNT;
@@ -52,6 +55,7 @@ final class PolicyReader {
       case "require.canary" -> canary = entry.getNonEmptyText();
       case "require.situations" -> readSituations(entry, situations);
       case "require.supported_situations" -> readSituations(entry, supportedSituations);
+      case "require.workload_situations" -> readMinimums(entry, this::addWorkloadSituation);
       case "require.full_size" -> fullSizeRuns = readMinimum(entry);
       case "require.repeated_runs" ->
           repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
@@ -69,6 +73,7 @@ final class PolicyReader {
         canary,
         situations,
         supportedSituations,
+        workloadSituations,
         fullSizeRuns,
         repeatedRunCount,
         List.copyOf(mutes.values()),
@@ -77,17 +82,33 @@ final class PolicyReader {
   }
 
   private static void readSituations(YamlValue entry, Map<Situation, Policy.Minimum> minimums) {
+    readMinimums(
+        entry,
+        (name, minimum) -> {
+          if (name.equals("all")) {
+            Arrays.stream(Situation.values())
+                .filter(situation -> !situation.isOptional())
+                .forEach(situation -> minimums.putIfAbsent(situation, minimum));
+          } else {
+            minimums.put(ValueType.createEnum(Situation.values()).parse(name), minimum);
+          }
+        });
+  }
+
+  private void addWorkloadSituation(String name, Policy.Minimum minimum) {
+    if (!name.matches("[^/]+/.+")) {
+      throw new IllegalArgumentException("expected WORKLOAD/SITUATION, but found '" + name + "'");
+    }
+    workloadSituations.put(name.replace('_', '-'), minimum);
+  }
+
+  /** Reads a list of names, or a mapping of names to minimums. {@code sink} may reject a name. */
+  private static void readMinimums(YamlValue entry, BiConsumer<String, Policy.Minimum> sink) {
     for (YamlValue value : entry.isMapping() ? entry.getEntries("") : entry.getElements()) {
       String name = entry.isMapping() ? value.key() : YamlValue.normalizeKey(value.getText());
       Policy.Minimum minimum = entry.isMapping() ? readMinimum(value) : new Policy.Minimum(1, 0);
-      if (name.equals("all")) {
-        Arrays.stream(Situation.values())
-            .filter(situation -> !situation.isOptional())
-            .forEach(situation -> minimums.putIfAbsent(situation, minimum));
-        continue;
-      }
       try {
-        minimums.put(ValueType.createEnum(Situation.values()).parse(name), minimum);
+        sink.accept(name, minimum);
       } catch (IllegalArgumentException exception) {
         throw value.createError(String.valueOf(exception.getMessage()));
       }

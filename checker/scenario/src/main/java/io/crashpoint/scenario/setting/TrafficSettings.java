@@ -4,6 +4,8 @@ import static io.crashpoint.scenario.setting.ValueType.PERCENT;
 import static io.crashpoint.scenario.setting.ValueType.createInteger;
 import static io.crashpoint.scenario.setting.ValueType.createSize;
 
+import java.util.Locale;
+
 /** The settings of client traffic. */
 public final class TrafficSettings {
   static final SettingGroup GROUP = new SettingGroup(ClusterSettings.GROUP.listSettings());
@@ -71,6 +73,20 @@ public final class TrafficSettings {
           PERCENT,
           "0 | 0 0 0 0 10 60 | 0",
           "Share of commands that are empty, one repeated byte, a copy of the previous one, or that empty the state, if the target supports them.");
+  public static final Setting<String> WORKLOAD =
+      GROUP.declareSetting(
+          "traffic.workload",
+          new ValueType.Text<>("a name", TrafficSettings::parseName),
+          "default",
+          "The name of a [workload](workloads.md#several-teams), or `key-value`. The default is the target's only workload, if it has one.");
+
+  private static String parseName(String text) {
+    if (!text.matches("[\\p{L}0-9$_-]+")) {
+      throw new IllegalArgumentException(
+          "expected letters, digits and hyphens, but found '" + text + "'");
+    }
+    return text.toLowerCase(Locale.ROOT).replace('_', '-');
+  }
 
   private TrafficSettings() {}
 }

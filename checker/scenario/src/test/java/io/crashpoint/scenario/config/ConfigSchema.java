@@ -41,7 +41,8 @@ final class ConfigSchema {
             "full_size": {"$ref": "#/$defs/minimum"},
             "repeated_runs": {"type": "integer", "minimum": 0},
             "situations": {"$ref": "#/$defs/situations"},
-            "supported_situations": {"$ref": "#/$defs/situations"}}}
+            "supported_situations": {"$ref": "#/$defs/situations"},
+            "workload_situations": {"type": ["string", "array", "object"], "items": {"type": "string"}, "additionalProperties": {"$ref": "#/$defs/minimum"}}}}
         },
         "$defs": {
           "paths": {"type": ["string", "array"], "items": {"type": "string"}},

@@ -2,9 +2,9 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
-import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Event;
@@ -54,7 +54,7 @@ final class CompletedStop {
     recordPrecondition(Precondition.CLOSED_FILES_AT_STOP);
     String problem = "the completed stop left a file open: ";
     process.getDisk().listOpenPaths().stream()
-        .filter(path -> !isWorkloadPath(path))
+        .filter(path -> !WorkloadDriver.isWorkloadPath(path))
         .findFirst()
         .ifPresent(
             path ->
@@ -79,7 +79,7 @@ final class CompletedStop {
   }
 
   private void closeWorkloadAndExit() {
-    if (context.target().getWorkload() == null || !process.isAlive()) {
+    if (context.getWorkload() == null || !process.isAlive()) {
       exit.run();
       return;
     }
@@ -104,13 +104,9 @@ final class CompletedStop {
 
   /** Reports a storage call that changes {@code path}, unless that file is the workload's. */
   void reportMutation(String path) {
-    if (!isWorkloadPath(path)) {
+    if (!WorkloadDriver.isWorkloadPath(path)) {
       reportAction("changed the file " + node.getRunningTarget().getFileRole(path));
     }
-  }
-
-  private static boolean isWorkloadPath(String path) {
-    return path.equals(WorkloadDriver.KEY) || path.startsWith(WorkloadDriver.KEY + "/");
   }
 
   /** An action that the ending task made before its exception is still reported. */

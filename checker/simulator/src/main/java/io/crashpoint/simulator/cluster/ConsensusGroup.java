@@ -5,7 +5,6 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.node.Replica;
-import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -14,7 +13,6 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +29,7 @@ public final class ConsensusGroup {
   private final MembershipRequests membershipRequests;
   private final List<ClusterNode> nodes;
   private final List<GroupMember> members = new ArrayList<>();
-  private BiConsumer<ClusterNode, WorkloadDriver.Observation> workloadListener =
-      (node, observation) -> {};
+  private WorkloadMonitor workloadMonitor = WorkloadMonitor.NONE;
   private @Nullable Function<ClusterNode, TargetNode> operatorProxies;
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
@@ -200,12 +197,11 @@ public final class ConsensusGroup {
     return highestLeaderTerm;
   }
 
-  /** Sets what is called, inside the node's task, after each operation of a workload's state. */
-  public void setWorkloadListener(BiConsumer<ClusterNode, WorkloadDriver.Observation> listener) {
-    workloadListener = listener;
+  public void setWorkloadMonitor(WorkloadMonitor monitor) {
+    workloadMonitor = monitor;
   }
 
-  void reportWorkload(ClusterNode node, WorkloadDriver.Observation observation) {
-    workloadListener.accept(node, observation);
+  WorkloadMonitor getWorkloadMonitor() {
+    return workloadMonitor;
   }
 }

@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.simulator.application.Observation;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.node.ReplicaHost;
-import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.simulator.run.RunContext;
@@ -83,16 +83,13 @@ final class GroupMember implements ReplicaHost {
   }
 
   @Override
-  public void observeWorkload(WorkloadDriver.Observation observation) {
-    group.reportWorkload(node, observation);
+  public void observeWorkload(Observation observation) {
+    group.getWorkloadMonitor().observeWorkload(node, observation);
   }
 
-  /** A workload does not claim to detect damage to synced data. */
   @Override
   public long getDiskId() {
-    return group.getCluster().isAnyNodeCorrupted()
-        ? WorkloadDriver.UNTRACKED_DISK_ID
-        : node.getDiskId();
+    return node.getDiskId();
   }
 
   ConsensusGroup getGroup() {

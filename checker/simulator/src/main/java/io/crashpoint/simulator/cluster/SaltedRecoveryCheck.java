@@ -82,7 +82,8 @@ public final class SaltedRecoveryCheck {
 
   /** Returns why the recovery by the target of {@code source} is wrong, or null. */
   private @Nullable String findProblem(Supplier<LoadedTarget> source) {
-    IsolatedNode.Recovery recovery = probeRecovery(source);
+    IsolatedNode.Recovery recovery =
+        probeRecovery(source).checkWorkload(node.getWorkloadObligation());
     if (recovery.state() == null) {
       return Objects.requireNonNull(recovery.failure()).reason();
     }

@@ -89,6 +89,7 @@ final class StorageInterceptor {
                 incarnation.getDisk(),
                 roles,
                 cluster.getNode(nodeId).getFirstValidator(),
+                cluster.getNode(nodeId).getWorkloadObligation(),
                 cluster.getNode(nodeId).getDeployment().getSetup(),
                 new NodeTime(
                     address.incarnation(),

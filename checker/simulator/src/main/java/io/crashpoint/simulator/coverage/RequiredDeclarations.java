@@ -7,9 +7,12 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.optional.BackupTools;
+import io.crashpoint.target.workload.ServiceWorkload;
+import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -18,13 +21,13 @@ import java.util.stream.Stream;
 /** Says which declarations of a target turn each check on. */
 final class RequiredDeclarations {
   private final Target target;
-  private final boolean hasWorkload;
+  private final Collection<Workload> workloads;
   private final ProtocolProfile profile;
   private final NodeSettings defaultSettings;
 
   RequiredDeclarations(LoadedTarget loadedTarget) {
     target = loadedTarget.getTarget();
-    hasWorkload = loadedTarget.getWorkload() != null;
+    workloads = loadedTarget.getWorkloads().listWorkloads();
     profile = target.getProtocolProfile();
     SortedMap<String, String> library = new TreeMap<>();
     target.getSettingChoices().forEach((name, choices) -> library.put(name, choices.get(0)));
@@ -43,10 +46,12 @@ final class RequiredDeclarations {
       case JOINT_EXIT -> profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
       case CLIENT_READ, FINAL_CLIENT_READS -> target.hasClients();
       case BARE_MAJORITY -> profile.claimLevel() == ClaimLevel.CLIENTS;
-      case WORKLOAD_REPLAY -> hasWorkload;
+      case WORKLOAD_REPLAY, WORKLOAD_INVARIANTS -> !workloads.isEmpty();
+      case WORKLOAD_RESULT, WORKLOAD_QUERY, WORKLOAD_RETRY ->
+          workloads.stream().anyMatch(ServiceWorkload.class::isInstance);
       case RESTORED_CLUSTER, RESTORED_VOTERS, SAVED_BACKUP, TOOL_CALL, FOREIGN_DIRECTORY ->
-          !hasWorkload && !target.hasClients();
-      case FOREIGN_TERM -> !hasWorkload && !target.hasClients() && !target.usesSockets();
+          workloads.isEmpty() && !target.hasClients();
+      case FOREIGN_TERM -> workloads.isEmpty() && !target.hasClients() && !target.usesSockets();
       default -> true;
     };
   }

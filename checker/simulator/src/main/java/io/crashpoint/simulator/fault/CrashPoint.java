@@ -6,6 +6,7 @@ import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public record CrashPoint(
     SimulatedDisk disk,
     FileRoles roles,
     TraceValidator validator,
+    WorkloadObligation workload,
     NodeSetup nextSetup,
     NodeTime time) {
 

@@ -1,5 +1,10 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.Workloads;
+import io.crashpoint.scenario.setting.TrafficSettings;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.application.WorkloadProblem;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -25,6 +30,20 @@ public record FailureCause(
   public FailureCause {
     reason = ExceptionText.sanitizeText(reason);
     site = ExceptionText.sanitizeText(site);
+  }
+
+  /** The site names a workload that the scenario selects, since each belongs to another team. */
+  public static FailureCause create(
+      WorkloadProblem problem, LoadedTarget target, Scenario scenario) {
+    String name = scenario.settings().getValue(TrafficSettings.WORKLOAD);
+    String site = problem.site() + (name.equals(Workloads.DEFAULT_NAME) ? "" : " in " + name);
+    AssertionError error = problem.error();
+    if (error == null) {
+      return new FailureCause(problem.reason(), site);
+    }
+    FailureCause thrown = FailureClassifier.describeException(error, target);
+    return new FailureCause(
+        problem.reason() + ": " + thrown.reason, site + ": " + thrown.site, thrown.stack, "");
   }
 
   /** Returns this failure with the site and stack of the earlier {@code cause}. */

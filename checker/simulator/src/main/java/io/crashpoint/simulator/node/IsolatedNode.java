@@ -15,6 +15,9 @@ import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.application.Observation;
+import io.crashpoint.simulator.application.WorkloadObligation;
+import io.crashpoint.simulator.application.WorkloadProblem;
 import io.crashpoint.simulator.fault.CallCounter;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.run.EventQueue;
@@ -49,6 +52,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   private long wallClockOffsetMillis;
   private final SortedSet<Long> repairs = new TreeSet<>();
   private final List<RecoveryPoint> points = new ArrayList<>();
+  private final List<Observation> observations = new ArrayList<>();
   private final CallCounter callCounter = new CallCounter();
   private boolean probing;
   private boolean capturePoints;
@@ -68,6 +72,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
    * @param files the files that it left
    * @param points its own crash points, if they were captured: the first of each context, up to a
    *     limit, then its end
+   * @param workload what the workload's state did, unless the disk was damaged
    */
   public record Recovery(
       @Nullable RecoveredState state,
@@ -76,7 +81,19 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       long repairHash,
       ReadSet readSet,
       List<FileSummary> files,
-      List<RecoveryPoint> points) {}
+      List<RecoveryPoint> points,
+      WorkloadTrace workload) {
+    /** Returns this recovery, or a failed one if the workload's state broke {@code obligation}. */
+    public Recovery checkWorkload(WorkloadObligation obligation) {
+      WorkloadProblem problem = state == null ? null : workload.findProblem(obligation);
+      if (problem == null) {
+        return this;
+      }
+      FailureCause cause = FailureCause.create(problem, workload.target(), workload.scenario());
+      Event.Failed failed = new Event.Failed(problem.kind(), cause.reason(), false);
+      return new Recovery(null, failed, cause.site(), repairHash, readSet, files, points, workload);
+    }
+  }
 
   /**
    * An instant of a recovery at which the node may crash again.
@@ -85,13 +102,15 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
    * @param contextHash a hash of the next mutating call, the previous one, and the shape of
    *     unsynced data
    * @param nextCall the address of that call; null at the end of the recovery
+   * @param restoreStarted whether the workload's state has begun a restore
    */
   public record RecoveryPoint(
       int callIndex,
       long contextHash,
       DiskState disk,
       NodeTime time,
-      @Nullable CallAddress nextCall) {}
+      @Nullable CallAddress nextCall,
+      boolean restoreStarted) {}
 
   private IsolatedNode(
       RunContext context, int node, int incarnationNumber, DiskImage image, FileRoles roles) {
@@ -165,6 +184,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
           Event.FailureKind.STALLED,
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));
     }
+    List<Observation> observations =
+        probe.incarnation.getDisk().isDamaged() ? List.of() : List.copyOf(probe.observations);
     ReadSet readSet = probe.incarnation.getDisk().getReadSet();
     List<FileSummary> files = probe.incarnation.endProcess().listFiles();
     probe.incarnation.releaseResources();
@@ -176,7 +197,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
         probe.repairs.stream().reduce(0L, Digests::combine),
         readSet,
         files,
-        probe.points);
+        probe.points,
+        new WorkloadTrace(target, scenario, observations));
   }
 
   private static boolean waitForRecovery(
@@ -199,6 +221,11 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       capturePoint(0, null);
       state = recovered.state();
     }
+  }
+
+  @Override
+  public void observeWorkload(Observation observation) {
+    observations.add(observation);
   }
 
   @Override
@@ -235,7 +262,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
                 contextHash,
                 disk.captureState(),
                 new NodeTime(incarnationNumber, queue.getNowMicros(), wallClockOffsetMillis),
-                nextCall));
+                nextCall,
+                observations.stream().anyMatch(Observation.RestoreStarted.class::isInstance)));
       }
       mutationCount++;
       previousCallHash = callHash;

@@ -2,6 +2,8 @@ package io.crashpoint.simulator.node;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.simulator.application.Observation;
+import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.KeyValueStateMachine;
@@ -15,8 +17,6 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.RecoveredState;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
@@ -49,7 +49,7 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
         new KeyValueStateMachine(
             context.getSetting(ClusterSettings.SNAPSHOT_BYTES),
             this::recordEvent,
-            context.target().getWorkload() == null ? null : workloadDriver,
+            context.getWorkload() == null ? null : workloadDriver,
             this::interceptStateMachineCall);
   }
 
@@ -86,16 +86,9 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
         });
   }
 
-  /**
-   * Applies {@code command} to the state that {@link #startWorkload} opened, and then runs {@code
-   * completion}.
-   */
-  public void applyToWorkload(long index, byte[] command, Runnable completion) {
-    process.submitTask(
-        () -> {
-          workloadDriver.applyCommand(index, command);
-          completion.run();
-        });
+  /** Calls the workload's state on the protocol executor, unless the incarnation ends first. */
+  public void submitWorkloadCall(Consumer<WorkloadDriver> call) {
+    process.submitTask(() -> call.accept(workloadDriver));
   }
 
   /** Closes the workload's state after the library has stopped. Must be called in a task. */
@@ -111,27 +104,18 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
   /** A replaced disk is empty, so each start may have to create the directory. */
   private void createDirectory() throws IOException {
     if (!directoryName.equals(ROOT_DIRECTORY)) {
-      createDurableDirectory(process.getDataDirectory(), directoryName);
+      WorkloadDriver.createDurableDirectory(process.getDataDirectory(), directoryName);
     }
   }
 
   private void openWorkload() throws IOException {
-    Workload workload = context.target().getWorkload();
+    Workload workload = context.getWorkload();
     if (workload != null) {
-      workloadDriver.openState(
-          workload, createDurableDirectory(getDataDirectory(), WorkloadDriver.KEY));
+      workloadDriver.openState(workload, getDataDirectory());
     }
   }
 
-  private static Path createDurableDirectory(Path parent, String name) throws IOException {
-    Path directory = Files.createDirectories(parent.resolve(name));
-    try (FileChannel channel = FileChannel.open(parent)) {
-      channel.force(true);
-    }
-    return directory;
-  }
-
-  private void observeWorkload(WorkloadDriver.Observation observation) {
+  private void observeWorkload(Observation observation) {
     if (isAlive()) {
       host.observeWorkload(observation);
     }

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.simulator.application.Observation;
+import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -18,10 +20,10 @@ public interface ReplicaHost {
   default void sendMessage(int receiver, Object payload, Message message, long departureMicros) {}
 
   /** Sees the state of the target's workload after an operation. */
-  default void observeWorkload(WorkloadDriver.Observation observation) {}
+  default void observeWorkload(Observation observation) {}
 
-  /** Returns the id by which a durable workload state recognizes its local snapshots. */
+  /** Returns the id that a durable workload state's snapshots carry, to tell the local ones. */
   default long getDiskId() {
-    return WorkloadDriver.UNTRACKED_DISK_ID;
+    return WorkloadObligation.NO_DISK_ID;
   }
 }

@@ -129,7 +129,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       sandbox.suspendTask(new RunState(0));
       enterSandbox();
       threads.discardThreads();
-      sandbox.restoreRunState(runState);
+      sandbox.revertRunState(runState);
     }
   }
 

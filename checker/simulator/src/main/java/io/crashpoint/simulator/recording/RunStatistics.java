@@ -3,6 +3,7 @@ package io.crashpoint.simulator.recording;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.sandbox.Workloads;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultKind;
@@ -20,6 +21,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Counts what makes a run full-size, and notes the situations that it reaches. */
@@ -43,6 +46,7 @@ public final class RunStatistics {
   private long restoreCount;
   private final NonEmptySnapshots nonEmptySnapshots = new NonEmptySnapshots();
   private long situations;
+  private final SortedSet<String> workloadSituations = new TreeSet<>();
   private long work;
   private BitSet skippedSteps = new BitSet();
   private List<Fault> skippedFaults = List.of();
@@ -222,6 +226,15 @@ public final class RunStatistics {
     if (reached) {
       situations |= situation.getBit();
     }
+  }
+
+  /** Notes a situation that a workload defines; {@code name} is WORKLOAD/SITUATION. */
+  public void noteWorkloadSituation(String name) {
+    workloadSituations.add(Workloads.normalizeName(name));
+  }
+
+  public SortedSet<String> getWorkloadSituations() {
+    return workloadSituations;
   }
 
   /** Returns whether the run has enough events and saved writes to be full-size. */

@@ -65,7 +65,7 @@ public final class RestoreSteps {
   private @Nullable String findUnsupportedCause() {
     if (context.target().getTarget().getBackupTools() == null) {
       return "the target has no backup tools";
-    } else if (context.target().getWorkload() != null) {
+    } else if (context.getWorkload() != null) {
       return "the replay of a workload cannot follow a restore";
     } else if (context.target().getTarget().hasClients()) {
       return "the history of client processes cannot follow a restore";

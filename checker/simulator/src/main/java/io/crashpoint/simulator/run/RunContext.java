@@ -13,10 +13,12 @@ import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.upgrade.CommonTarget;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all incarnations of one run, or of one probe, share.
@@ -100,6 +102,17 @@ public record RunContext(
             && !shortTimeouts
             && loops.startConfirmation(getSetting(EnvironmentSettings.LOOP_BUDGET))
             && attempt.getAsBoolean());
+  }
+
+  /** Returns the workload that the scenario selects, or null for the key-value store. */
+  public @Nullable Workload getWorkload() {
+    return selectWorkload(target, scenario);
+  }
+
+  static @Nullable Workload selectWorkload(LoadedTarget target, Scenario scenario) {
+    return target
+        .getWorkloads()
+        .selectWorkload(scenario.settings().getValue(TrafficSettings.WORKLOAD));
   }
 
   public ClaimLevel getClaimLevel() {
@@ -190,7 +203,9 @@ public record RunContext(
   /** Returns a bound on the bytes of the values in one state. */
   public long getValueBytes() {
     long keyCount = Math.min(getSetting(TrafficSettings.KEYS), startedSteps.countOperations());
-    return keyCount * getSetting(TrafficSettings.VALUE_BYTES) + startedSteps.countSizedBytes();
+    return keyCount * getSetting(TrafficSettings.VALUE_BYTES)
+        + startedSteps.countSizedBytes()
+        + startedSteps.getWorkloadBytes();
   }
 
   /**

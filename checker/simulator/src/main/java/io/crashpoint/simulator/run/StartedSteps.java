@@ -13,6 +13,7 @@ public final class StartedSteps {
   private final Scenario scenario;
   private int stepCount;
   private long callCount;
+  private long workloadBytes;
 
   /** Null until it is needed. */
   private @Nullable Scenario prefix;
@@ -48,6 +49,15 @@ public final class StartedSteps {
    */
   public long countOperations() {
     return Math.max(callCount, getPrefix().countOperations());
+  }
+
+  /** Records the size of a snapshot of the workload's state, which no setting bounds. */
+  public void recordWorkloadBytes(long byteCount) {
+    workloadBytes = Math.max(workloadBytes, byteCount);
+  }
+
+  long getWorkloadBytes() {
+    return workloadBytes;
   }
 
   long countSizedBytes() {

@@ -3,16 +3,18 @@ package io.crashpoint.simulator.workload;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.application.ReplayHistory;
+import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Replica;
-import io.crashpoint.simulator.node.WorkloadDriver;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.OperationCallback;
+import io.crashpoint.target.workload.ServiceWorkload;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Digests;
@@ -28,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Closed-loop clients with skewed keys. They call the leader, and sometimes any other node, and
- * retry a failed operation with a new command.
+ * retry a failed operation with a new command, unless {@link ServiceClients} repeats the old one.
  */
 public final class Clients {
   private static final String SIZED_KEY = "sized";
@@ -52,6 +54,7 @@ public final class Clients {
    */
   private final NavigableSet<Integer> failedCommandSizes = new TreeSet<>();
 
+  private @Nullable ServiceClients serviceClients;
   private long callCount;
   private long maxCustomCommandBytes;
   private long sentCount;
@@ -89,6 +92,14 @@ public final class Clients {
   /** Returns the client processes, or null if the target has no clients. */
   public @Nullable ClientProcesses getProcesses() {
     return processes;
+  }
+
+  /** Lets the clients of a {@link ServiceWorkload} make the calls; returns null for any other. */
+  @Nullable ServiceClients startServiceClients(ReplayCheck check, ReplayHistory history) {
+    if (context.getWorkload() instanceof ServiceWorkload service) {
+      serviceClients = new ServiceClients(context, service, check, history, random);
+    }
+    return serviceClients;
   }
 
   /**
@@ -164,7 +175,7 @@ public final class Clients {
       return;
     }
     long callId = ++callCount;
-    Workload workload = context.target().getWorkload();
+    Workload workload = context.getWorkload();
     byte[] command;
     if (workload != null) {
       command = createWorkloadCommand(workload, node, callId, commandBytes);
@@ -265,6 +276,10 @@ public final class Clients {
     if (processes != null) {
       processes.startOperation(node, success -> {});
     }
+    if (read && serviceClients != null) {
+      // Without linearizable reads, the query follows this call's write.
+      serviceClients.startQuery(callCount + 1);
+    }
     if (read && readsSupported) {
       submitCall(node, ++callCount, null, completion);
     } else {
@@ -333,6 +348,13 @@ public final class Clients {
         highestAcknowledgedIndex = Math.max(highestAcknowledgedIndex, index);
         leaderDiscovery.recordAcknowledgement(replica.getNodeId());
       }
+      if (serviceClients != null) {
+        serviceClients.handleSuccess(
+            group.getCluster().getNode(replica.getNodeId()),
+            replica,
+            callId,
+            commandHash == 0 ? replica.getStateMachine().getDigest().lastCommandIndex() : index);
+      }
       completion.accept(true);
     }
 
@@ -350,6 +372,9 @@ public final class Clients {
     private void recordFailure(Event event) {
       if (replica.isAlive()) {
         replica.recordEvent(event);
+        if (serviceClients != null) {
+          serviceClients.handleFailure(callId);
+        }
         completion.accept(false);
       }
     }
@@ -359,12 +384,15 @@ public final class Clients {
   private byte[] createWorkloadCommand(
       Workload workload, ClusterNode node, long callId, int commandBytes) {
     int headerBytes = Command.getHeaderBytes(WorkloadDriver.KEY);
+    long seed = random.nextLong();
+    int suggestedBytes =
+        commandBytes == 0
+            ? sizes.drawValueBytes(node.getId(), headerBytes)
+            : commandBytes - headerBytes;
     byte[] value =
-        workload.createCommand(
-            new Random(random.nextLong()),
-            commandBytes == 0
-                ? sizes.drawValueBytes(node.getId(), headerBytes)
-                : commandBytes - headerBytes);
+        serviceClients == null
+            ? workload.createCommand(new Random(seed), suggestedBytes)
+            : serviceClients.startCommand(callId, suggestedBytes, commandBytes != 0);
     byte[] command =
         new Command(callId, Command.Operation.PUT, WorkloadDriver.KEY, new byte[0], value).encode();
     return Arrays.copyOf(command, Math.max(command.length, commandBytes));

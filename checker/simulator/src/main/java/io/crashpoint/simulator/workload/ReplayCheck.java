@@ -1,179 +1,223 @@
 package io.crashpoint.simulator.workload;
 
-import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.coverage.Precondition;
-import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.scenario.setting.ValueType;
-import io.crashpoint.simulator.cluster.Cluster;
+import io.crashpoint.simulator.application.Bytes;
+import io.crashpoint.simulator.application.Observation;
+import io.crashpoint.simulator.application.Observation.CommandGiven;
+import io.crashpoint.simulator.application.Observation.QueryAnswered;
+import io.crashpoint.simulator.application.Observation.StateReached;
+import io.crashpoint.simulator.application.ReplayHistory;
+import io.crashpoint.simulator.application.WorkloadObligation;
+import io.crashpoint.simulator.application.WorkloadProblem;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.cluster.WorkloadMonitor;
 import io.crashpoint.simulator.node.FailureCause;
-import io.crashpoint.simulator.node.Incarnation;
-import io.crashpoint.simulator.node.IncarnationHost;
-import io.crashpoint.simulator.node.Replica;
-import io.crashpoint.simulator.node.ReplicaHost;
-import io.crashpoint.simulator.node.WorkloadDriver.CommandGiven;
-import io.crashpoint.simulator.node.WorkloadDriver.FlushCompleted;
-import io.crashpoint.simulator.node.WorkloadDriver.LocalSnapshotAhead;
-import io.crashpoint.simulator.node.WorkloadDriver.Observation;
-import io.crashpoint.simulator.node.WorkloadDriver.Operation;
-import io.crashpoint.simulator.node.WorkloadDriver.RestoreStarted;
-import io.crashpoint.simulator.node.WorkloadDriver.StateReached;
+import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
+import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares each node's workload state with a replay: one more instance of that state, on a disk
- * without faults, which applies each committed command once and never restores a snapshot. Like a
- * real replica, it has its own classes, identity hash codes and orders of hashed collections.
+ * Compares each node's workload state, and each result, with a {@link ReferenceInstance} that
+ * applies each committed command once.
  *
- * <p>A state that is durable by itself must also recover what it has flushed, because the log may
- * no longer hold those commands.
+ * <p>A query's result must be that of the reference at the index at which the node answered. The
+ * rule {@code stale-read} bounds that index, so the log's order is a linearization.
  */
-public final class ReplayCheck implements IncarnationHost, ReplicaHost {
+public final class ReplayCheck implements WorkloadMonitor {
+  private record PendingCheck(
+      ClusterNode node, WorkloadObligation obligation, Observation observation) {}
+
   private final RunContext context;
-
-  private final Cluster cluster;
-  private final TraceValidator validator;
-  private final RunContext replayContext;
-  private final Incarnation replayProcess;
-  private final Replica replay;
+  private final ConsensusGroup group;
+  private final Recorder recorder;
+  private final @Nullable ServiceClients clients;
   private final ReplayHistory history = new ReplayHistory();
+  private final NavigableMap<Long, CommandGiven> commandsByIndex = new TreeMap<>();
   private final Map<Long, Long> flushedIndexesByDiskId = new HashMap<>();
-  private long replayedIndex;
-  private int pendingOperationCount = 1;
-  private @Nullable FailureCause replayFailure;
+  private final Queue<PendingCheck> pendingChecks = new ArrayDeque<>();
+  private final ReferenceInstance reference;
 
-  /** Starts to check the nodes of {@code group}, whose target must have a workload. */
-  public ReplayCheck(RunContext context, ConsensusGroup group) {
+  /** Answers the queries at indexes that {@link #reference} has passed. */
+  private @Nullable ReferenceInstance laggingReference;
+
+  /** Starts to check the nodes of {@code group}, in a run that has a workload. */
+  public ReplayCheck(RunContext context, ConsensusGroup group, Clients traffic, Recorder recorder) {
     this.context = context;
-    validator = group.getValidator();
-
-    cluster = group.getCluster();
-    replayContext =
-        context.withNewQueue().withDeployment(context.target().getSaltedCopy(), context.scenario());
-    replayProcess = new Incarnation(replayContext, this, 0, 0, DiskImage.EMPTY);
-    replay = replayProcess.addReplica(this, Replica.ROOT_DIRECTORY);
-    runInReplay(() -> replay.startWorkload(() -> pendingOperationCount--));
-    // An observation is made inside a node's task, and the replay needs a task of its own.
-    group.setWorkloadListener(
-        (node, observation) -> {
-          long diskId = node.getDiskId();
-          context.queue().scheduleAfter(0, () -> handleObservation(node, diskId, observation));
-        });
+    this.group = group;
+    this.recorder = recorder;
+    reference = new ReferenceInstance(context, history::addState);
+    clients = traffic.startServiceClients(this, history);
+    group.setWorkloadMonitor(this);
   }
 
   public void releaseResources() {
-    replayProcess.endProcess();
-    replayProcess.releaseResources();
-  }
-
-  /**
-   * The replay has its own virtual time, so the cluster does not run meanwhile. Its timeout exceeds
-   * the duration of every operation that a node has finished.
-   */
-  private void runInReplay(Runnable submission) {
-    BooleanSupplier isFinished = () -> pendingOperationCount == 0 || replayFailure != null;
-    long timeoutMicros = context.queue().getNowMicros() + replayContext.getLivenessBoundMicros();
-    Thread thread = Thread.currentThread();
-    ClassLoader previousLoader = thread.getContextClassLoader();
-    thread.setContextClassLoader(replayContext.target().getClassLoader());
-    try {
-      Sandbox.getCurrent()
-          .getRunState()
-          .callWithHashSalt(
-              () -> {
-                // An idle executor starts its task at once.
-                submission.run();
-                return replayContext.queue().runUntil(isFinished, timeoutMicros);
-              });
-    } finally {
-      thread.setContextClassLoader(previousLoader);
+    reference.releaseResources();
+    if (laggingReference != null) {
+      laggingReference.releaseResources();
     }
   }
 
-  private void handleObservation(ClusterNode node, long diskId, Observation observation) {
-    if (observation instanceof StateReached state) {
-      checkState(node, state, flushedIndexesByDiskId.getOrDefault(diskId, 0L));
-    } else if (observation instanceof FlushCompleted flush) {
-      flushedIndexesByDiskId.put(diskId, flush.index());
-    } else if (observation instanceof RestoreStarted) {
-      flushedIndexesByDiskId.remove(diskId);
-    } else if (observation instanceof LocalSnapshotAhead snapshot) {
-      reportLostFlush(node, snapshot.appliedIndex(), snapshot.snapshotIndex());
-    } else if (observation instanceof CommandGiven given && given.index() > replayedIndex) {
-      replayedIndex = given.index();
-      pendingOperationCount++;
-      runInReplay(
-          () ->
-              replay.applyToWorkload(
-                  given.index(), given.command(), () -> pendingOperationCount--));
+  /** Returns false once synced data is damaged, since a snapshot spreads the damage. */
+  boolean isEnabled() {
+    return !group.getCluster().isAnyNodeCorrupted();
+  }
+
+  @Override
+  public WorkloadObligation getObligation(ClusterNode node) {
+    long diskId = node.getDiskId();
+    return isEnabled()
+        ? new WorkloadObligation(history, diskId, flushedIndexesByDiskId.getOrDefault(diskId, 0L))
+        : WorkloadObligation.NONE;
+  }
+
+  @Override
+  public void observeWorkload(ClusterNode node, Observation observation) {
+    if (observation instanceof Observation.FlushCompleted flush) {
+      flushedIndexesByDiskId.put(node.getDiskId(), flush.index());
+    } else if (observation instanceof Observation.SituationsReached situations) {
+      recordSituations(situations.names());
+    } else if (observation instanceof Observation.SnapshotWritten snapshot) {
+      context.startedSteps().recordWorkloadBytes(snapshot.byteCount());
+      recorder.getBudget().updateCapacity();
+    } else {
+      // The reference needs a task of its own.
+      if (pendingChecks.isEmpty()) {
+        context.queue().scheduleAfter(0, this::runPendingChecks);
+      }
+      pendingChecks.add(new PendingCheck(node, getObligation(node), observation));
+      if (observation instanceof Observation.RestoreStarted) {
+        flushedIndexesByDiskId.remove(node.getDiskId());
+      }
     }
   }
 
-  private void checkState(ClusterNode node, StateReached observation, long flushedIndex) {
-    // A workload does not claim to detect damage to synced data, and a snapshot spreads it.
-    if (cluster.isAnyNodeCorrupted()) {
+  /** Judges the observations so far. It must also run after the last step. */
+  public void runPendingChecks() {
+    for (PendingCheck check = pendingChecks.poll(); check != null; check = pendingChecks.poll()) {
+      if (check.observation() instanceof CommandGiven given) {
+        replayCommand(check.node(), given);
+      } else if (isEnabled() && check.observation() instanceof QueryAnswered answer) {
+        checkQuery(check.node(), answer);
+      } else if (isEnabled()) {
+        checkObservation(check);
+      }
+    }
+  }
+
+  private void replayCommand(ClusterNode node, CommandGiven given) {
+    if (given.index() > reference.getGivenIndex()) {
+      commandsByIndex.put(given.index(), given);
+      history.recordCommand(given.index());
+      reference.applyCommand(given);
+      if (clients != null) {
+        clients.recordCommand(node, given);
+      }
+    }
+  }
+
+  private void checkObservation(PendingCheck check) {
+    if (check.observation() instanceof StateReached state) {
+      recordPrecondition(Precondition.WORKLOAD_REPLAY);
+      recordPrecondition(Precondition.WORKLOAD_INVARIANTS);
+      if (state.result() != null) {
+        recordPrecondition(Precondition.WORKLOAD_RESULT);
+      }
+      if (!reference.isIdle() && !history.hasReached(state)) {
+        reference.resumeOperations();
+      }
+      if (reference.getFailure() != null || (!reference.isIdle() && !history.hasReached(state))) {
+        reportUnfinishedReplay(check.node(), reference, state.operation().formatSite());
+        return;
+      }
+    }
+    WorkloadProblem problem = check.obligation().findProblem(check.observation());
+    if (problem != null) {
+      reportProblem(check.node(), problem);
+    }
+  }
+
+  private void checkQuery(ClusterNode node, QueryAnswered answer) {
+    Bytes query = Objects.requireNonNull(clients).findQuery(answer.callId());
+    if (query == null) {
       return;
     }
-    if (isDigestPending(observation)) {
-      runInReplay(() -> {});
+    recordPrecondition(Precondition.WORKLOAD_QUERY);
+    ReferenceInstance instance = getReferenceAt(answer.appliedIndex());
+    Bytes expected = instance.executeQuery(query);
+    if (expected == null) {
+      reportUnfinishedReplay(node, instance, "after query");
+    } else if (expected.equals(answer.result())) {
+      clients.deliverQueryResult(node, answer);
+    } else {
+      String subject = "the query " + query;
+      reportProblem(
+          node,
+          WorkloadProblem.createWrongResult(
+              ReplayHistory.describeResults(
+                  subject, answer.appliedIndex(), answer.result(), expected),
+              "result of a query"));
     }
-    validator.recordPrecondition(Precondition.WORKLOAD_REPLAY);
-    String problem = describeProblem(observation);
-    if (isDigestPending(observation)) {
+  }
+
+  /** A node may answer before it has applied what another has, if no reply has revealed that. */
+  private ReferenceInstance getReferenceAt(long index) {
+    if (index >= reference.getGivenIndex()) {
+      return reference;
+    }
+    if (laggingReference != null && laggingReference.getGivenIndex() > index) {
+      laggingReference.releaseResources();
+      laggingReference = null;
+    }
+    if (laggingReference == null) {
+      laggingReference = new ReferenceInstance(context, state -> {});
+    }
+    commandsByIndex
+        .subMap(laggingReference.getGivenIndex(), false, index, true)
+        .values()
+        .forEach(laggingReference::applyCommand);
+    return laggingReference;
+  }
+
+  private void reportUnfinishedReplay(ClusterNode node, ReferenceInstance instance, String site) {
+    FailureCause failure = instance.getFailure();
+    if (failure == null && !context.queue().isHalted()) {
       String stall = "the replay of the committed commands did not finish an operation";
       node.failIncarnation(
           Event.FailureKind.STALLED, incarnation -> new FailureCause(stall, stall));
-    } else if (problem != null) {
-      String site = "after " + ValueType.formatName(observation.operation());
-      reportDivergence(node, new FailureCause(site + ", " + problem, "workload state " + site));
-    } else if (observation.operation() == Operation.OPEN
-        && observation.appliedIndex() < flushedIndex) {
-      reportLostFlush(node, observation.appliedIndex(), flushedIndex);
+    } else if (failure != null) {
+      reportProblem(
+          node,
+          WorkloadProblem.createDivergence(
+              site + ", the replay of the committed commands failed: " + failure.reason(),
+              "workload state " + site));
     }
   }
 
-  private static void reportLostFlush(ClusterNode node, long appliedIndex, long flushedIndex) {
-    String reason =
-        "after open, the applied index is %s, but the library may compact its log through the flushed index %s"
-            .formatted(appliedIndex, flushedIndex);
-    reportDivergence(node, new FailureCause(reason, "workload state behind its flush"));
-  }
-
-  private static void reportDivergence(ClusterNode node, FailureCause cause) {
-    node.start();
-    node.failIncarnation(Event.FailureKind.DIVERGED, incarnation -> cause);
-  }
-
-  private boolean isDigestPending(StateReached observation) {
-    return pendingOperationCount > 0 && replayFailure == null && !history.hasReached(observation);
-  }
-
-  private @Nullable String describeProblem(StateReached observation) {
-    return replayFailure == null
-        ? history.describeDifference(observation)
-        : "the replay of the committed commands failed: " + replayFailure.reason();
-  }
-
-  @Override
-  public void observeWorkload(Observation observation) {
-    if (observation instanceof StateReached state) {
-      history.addState(state);
+  void reportProblem(ClusterNode node, WorkloadProblem problem) {
+    if (!context.queue().isHalted()) {
+      node.start();
+      node.failIncarnation(
+          problem.kind(),
+          incarnation -> FailureCause.create(problem, context.target(), context.scenario()));
     }
   }
 
-  @Override
-  public void recordEvent(Event event) {}
+  void recordPrecondition(Precondition precondition) {
+    group.getValidator().recordPrecondition(precondition);
+  }
 
-  @Override
-  public void handleFailure(Event.FailureKind kind, FailureCause cause) {
-    replayProcess.endProcess();
-    replayFailure = cause;
+  void recordSituations(Collection<String> names) {
+    String prefix = Objects.requireNonNull(context.getWorkload()).getName() + "/";
+    names.forEach(name -> recorder.getStatistics().noteWorkloadSituation(prefix + name));
   }
 }

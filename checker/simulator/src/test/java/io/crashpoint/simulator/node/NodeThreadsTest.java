@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.concurrent.SimulatedLockSupport;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -330,6 +332,23 @@ class NodeThreadsTest {
           "scenario_seed: " + seed + "\nthreads: {preemption: starve}\n" + WAIT);
     }
     assertThat(log).contains(true, false);
+  }
+
+  /** The consumer stands for a class that is not rewritten, such as a logger. */
+  @Test
+  void escapeOfAThreadThatCaughtItsKillIsIgnored() {
+    logger =
+        value -> {
+          try {
+            SimulatedLockSupport.park();
+          } catch (Error kill) {
+            Sandbox.getCurrent().recordEscape("a call after the kill");
+          }
+        };
+
+    RunOutcome outcome = runProgram(SIMULATED, "tickForever", "steps: [{wait: 2s}, {crash: A}]");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test

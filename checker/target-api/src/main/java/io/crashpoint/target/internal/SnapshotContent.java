@@ -11,8 +11,9 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state in a snapshot. A snapshot is this header, then {@link SnapshotPadding} up to the total
- * size.
+ * The state in a snapshot. A snapshot is this header, a workload's {@link SnapshotPayload}, and
+ * {@link SnapshotPadding} up to the total size. The value of {@link AttachedState#KEY} describes
+ * the payload.
  *
  * <p>Header layout: format version (int), header size (int), total size, last command index and
  * state digest (longs), intact flag (byte), key count (int), keys and values, CRC-32C of all that
@@ -26,7 +27,7 @@ public record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
   public static final int MIN_HEADER_BYTES = 41;
 
   /** Returns the header of a snapshot of at least {@code minimumTotalBytes}. */
-  public byte[] encode(long minimumTotalBytes) {
+  public byte[] encode(long minimumTotalBytes, long payloadBytes) {
     List<byte[]> fields = new ArrayList<>(2 * values.size());
     int size = MIN_HEADER_BYTES;
     for (Map.Entry<String, byte[]> entry : values.entrySet()) {
@@ -36,7 +37,10 @@ public record SnapshotContent(StateDigest digest, Map<String, byte[]> values) {
       size = Math.addExact(size, 2 * Integer.BYTES + key.length + entry.getValue().length);
     }
     ByteBuffer buffer = ByteBuffer.allocate(size);
-    buffer.putInt(FORMAT_VERSION).putInt(size).putLong(Math.max(size, minimumTotalBytes));
+    buffer
+        .putInt(FORMAT_VERSION)
+        .putInt(size)
+        .putLong(Math.max(size + payloadBytes, minimumTotalBytes));
     buffer
         .putLong(digest.lastCommandIndex())
         .putLong(digest.digest())

@@ -12,4 +12,14 @@ public interface DurableState extends WorkloadState {
    * #captureState}, and the library may then compact its log through that index.
    */
   void flushState() throws IOException;
+
+  /**
+   * Replaces {@link #flushState} if the library can take a snapshot below its applied index, and
+   * returns the index through which the state is durable. The library keeps its log after that
+   * index. If it has not risen since the last snapshot, {@link #flushState} runs too.
+   */
+  default long flushPrefix() throws IOException {
+    flushState();
+    return getAppliedIndex();
+  }
 }

@@ -10,6 +10,14 @@ import java.util.random.RandomGenerator;
  */
 public interface Workload {
   /**
+   * Returns the name by which the setting {@code traffic.workload} selects this workload: letters,
+   * digits and hyphens, in any letter case.
+   */
+  default String getName() {
+    return getClass().getSimpleName();
+  }
+
+  /**
    * Returns a command that depends on the arguments alone.
    *
    * @param suggestedBytes the size that the scenario drew; a command of a fixed size ignores it

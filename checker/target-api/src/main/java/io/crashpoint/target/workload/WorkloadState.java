@@ -5,11 +5,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The state machine of one incarnation. After it is opened, and after each apply and restore, its
  * digest must equal that of a replay of the committed commands through its applied index. An
- * exception stops the node. After a crash its writes are refused.
+ * exception stops the node. After a crash its writes are refused. Its calls never overlap.
  */
 public interface WorkloadState {
   /**
@@ -47,6 +48,21 @@ public interface WorkloadState {
    */
   default Map<String, StoreDigest> computeStoreDigests() throws IOException {
     return Map.of();
+  }
+
+  /**
+   * Runs after each open, apply and restore, unless a store is ahead of the applied index.
+   *
+   * @throws AssertionError if the content breaks a promise of the application
+   */
+  default void checkInvariants() throws IOException {}
+
+  /**
+   * Returns the names of the application's situations that this instance has been in, which {@code
+   * require.workload_situations} can require. It is read after each operation.
+   */
+  default Set<String> getReachedSituations() {
+    return Set.of();
   }
 
   /** Runs after the library's clean stop, before the process exits. No call follows it. */

@@ -38,7 +38,13 @@ public record TraceManifest(
     if (event instanceof Event.Failed failed) {
       return switch (failed.kind()) {
         case DAMAGE_DETECTED -> 2;
-        case REMOVED_MEMBER, ACTIVE_AFTER_STOP, TOOL_FAILED, BACKUP_LOST -> 3;
+        case REMOVED_MEMBER,
+            ACTIVE_AFTER_STOP,
+            TOOL_FAILED,
+            BACKUP_LOST,
+            WRONG_RESULT,
+            INVARIANT_VIOLATED ->
+            3;
         default -> VERSION;
       };
     }

@@ -26,6 +26,8 @@ final class Consequences {
       case WRONG_APPLY -> "the state machine diverges from the log";
       case STALE_READ -> "a linearizable read is stale";
       case WRONG_WORKLOAD_STATE -> "the application state diverges from the log";
+      case WRONG_WORKLOAD_RESULT -> "a client of the application gets a wrong result";
+      case WORKLOAD_INVARIANT -> "an invariant of the application is violated";
       case TWO_LEADERS -> "a term has two leaders";
       case LEADER_WITHOUT_QUORUM -> "a leader is elected without a quorum";
       case DOUBLE_VOTE -> "a node votes twice in a term";

@@ -5,6 +5,7 @@ import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
@@ -25,6 +26,7 @@ public record CapturedCrashPoint(
     FileRoles roles,
     TraceValidator validator,
     RecoveryObligation obligation,
+    WorkloadObligation workload,
     int storageSiteIndex,
     NodeSetup nextSetup,
     NodeTime time) {
@@ -38,6 +40,7 @@ public record CapturedCrashPoint(
         point.roles(),
         point.validator(),
         point.validator().captureObligation(node),
+        point.workload(),
         CoverageRecorder.getCurrent().getStorageSiteIndex(),
         point.nextSetup(),
         point.time());
@@ -45,7 +48,7 @@ public record CapturedCrashPoint(
 
   /**
    * Returns {@code point} of a recovery from this crash point: a recovering node makes no promise
-   * and is released from none.
+   * and only a restore releases it from one.
    */
   public CapturedCrashPoint withRecoveryPoint(IsolatedNode.RecoveryPoint point) {
     return new CapturedCrashPoint(
@@ -56,6 +59,7 @@ public record CapturedCrashPoint(
         roles,
         validator,
         obligation,
+        point.restoreStarted() ? workload.withoutFlush() : workload,
         storageSiteIndex,
         nextSetup,
         point.time());

@@ -91,7 +91,8 @@ public final class Prober {
       CapturedCrashPoint point, FaultEffect effect, List<LostEffect> keptEffects) {
     DiskModel model = scenario.settings().getDiskModel(effect.kind());
     IsolatedNode.Recovery recovery =
-        recoverImage(point, effect, point.disk().createImage(model, effect.loss(), keptEffects));
+        recoverImage(point, effect, point.disk().createImage(model, effect.loss(), keptEffects))
+            .checkWorkload(point.workload());
     long leftovers = hashFiles(recovery.files(), point.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());

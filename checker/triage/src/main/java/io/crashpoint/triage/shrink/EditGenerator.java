@@ -6,6 +6,7 @@ import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Step;
@@ -54,6 +55,7 @@ final class EditGenerator {
       List.of(
           ClusterSettings.VOTERS,
           ClusterSettings.SPARES,
+          TrafficSettings.WORKLOAD,
           EnvironmentSettings.KEPT_SWITCHES,
           EnvironmentSettings.ELECTION_TIMEOUT,
           EnvironmentSettings.HEARTBEAT_INTERVAL,

@@ -1,4 +1,4 @@
-package io.crashpoint.simulator.node;
+package io.crashpoint.simulator.application;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.target.Command;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.SnapshotSink;
+import io.crashpoint.target.SnapshotSource;
+import io.crashpoint.target.workload.CheckpointState;
 import io.crashpoint.target.workload.DurableState;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.target.workload.WorkloadState;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +24,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkloadDriverTest {
   @TempDir Path directory;
   private final List<Throwable> failures = new ArrayList<>();
-  private final List<WorkloadDriver.Observation> observations = new ArrayList<>();
+  private final List<Observation> observations = new ArrayList<>();
 
   /** Sums the first bytes of its commands, and fails on one that is not positive. */
   private static class Sum implements Workload, WorkloadState {
@@ -76,24 +80,99 @@ class WorkloadDriverTest {
     }
   }
 
-  private static final class DurableSum extends Sum implements DurableState {
+  private static class DurableSum extends Sum implements DurableState {
     @Override
     public void flushState() {}
   }
 
+  /** Its checkpoint has a file whose size is proportional to the total, in a subdirectory. */
+  private static final class FileSum extends Sum implements CheckpointState {
+    private static final int BYTES_PER_UNIT = 40_000;
+
+    @Override
+    public void createCheckpoint(Path checkpoint) throws IOException {
+      Path nested = Files.createDirectories(checkpoint.resolve("nested"));
+      Files.createFile(checkpoint.resolve("empty"));
+      Files.write(nested.resolve("total"), new byte[super.total * BYTES_PER_UNIT]);
+    }
+
+    @Override
+    public void restoreCheckpoint(long appliedIndex, Path checkpoint) throws IOException {
+      assertThat(checkpoint.resolve("empty")).isEmptyFile();
+      super.index = appliedIndex;
+      super.total = (int) Files.size(checkpoint.resolve("nested/total")) / BYTES_PER_UNIT;
+    }
+  }
+
   @ParameterizedTest
-  @CsvSource({"1, 1, 0", "1, 2, 50", "-1, -1, 50"})
-  void durableStateIsRestoredOnlyFromSnapshotOfAnotherDisk(
-      long senderDiskId, long receiverDiskId, int expectedTotal) throws IOException {
-    WorkloadDriver sender = createDriver(new DurableSum(), senderDiskId);
-    sender.applyCommand(5, new byte[] {50});
+  @CsvSource({"1, true", "2, false"})
+  void restoreOfDurableStateIsViolationOnlyOnTheFlushedDisk(long diskId, boolean isViolation)
+      throws IOException {
+    WorkloadDriver sender = createDriver(new DurableSum(), 1);
+    sender.applyCommand(5, 1, new byte[] {50});
+    InputStream snapshot =
+        sender.captureSnapshot(WorkloadDriver.APPLIED_INDEX).writer().get().openStream();
     Sum state = new DurableSum();
 
-    createDriver(state, receiverDiskId).restoreSnapshot(sender.captureSnapshot().get());
+    createDriver(state, diskId).restoreSnapshot(snapshot);
 
-    assertThat(state.total).isEqualTo(expectedTotal);
-    assertThat(observations.contains(new WorkloadDriver.LocalSnapshotAhead(5, 0)))
-        .isEqualTo(expectedTotal == 0);
+    assertThat(state.total).isEqualTo(50);
+    WorkloadObligation obligation = new WorkloadObligation(new ReplayHistory(), diskId, 0);
+    assertThat(observations)
+        .filteredOn(Observation.RestoreStarted.class::isInstance)
+        .singleElement()
+        .matches(restore -> (obligation.findProblem(restore) != null) == isViolation);
+  }
+
+  /** A prefix that does not exceed the previous snapshot is replaced by a whole flush. */
+  @Test
+  void flushedPrefixMovesSnapshotBackButAlwaysAdvances() throws IOException {
+    KeyValueStateMachine stateMachine =
+        createStateMachine(
+            new DurableSum() {
+              @Override
+              public long flushPrefix() {
+                return 3;
+              }
+            });
+    List.of(2, 3, 5).forEach(index -> applyCommand(stateMachine, index, 1));
+
+    assertThat(stateMachine.captureFlushedSnapshot().getState().lastCommandIndex()).isEqualTo(3);
+    assertThat(stateMachine.captureFlushedSnapshot().getState().lastCommandIndex()).isEqualTo(5);
+    assertThat(observations)
+        .containsSubsequence(new Observation.FlushCompleted(3), new Observation.FlushCompleted(5));
+  }
+
+  @Test
+  void transfersNestedCheckpointAfterLaterCommandAndDeletesIt() throws IOException {
+    KeyValueStateMachine sender = createStateMachine(new FileSum());
+    Sum state = new FileSum();
+    KeyValueStateMachine receiver = createStateMachine(state);
+    applyCommand(sender, 3, 20);
+    SnapshotSource source = sender.captureSnapshot();
+    applyCommand(sender, 4, 1);
+
+    restoreChunks(source.readChunks(10_000), receiver);
+
+    assertThat(failures).isEmpty();
+    assertThat(List.of(state.index, (long) state.total)).containsExactly(3L, 20L);
+    assertThat(directory.resolve("workload-checkpoints")).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedPayloadNeverReachesTheState(boolean isTruncated) throws IOException {
+    KeyValueStateMachine sender = createStateMachine(new FileSum());
+    Sum state = new FileSum();
+    KeyValueStateMachine receiver = createStateMachine(state);
+    applyCommand(sender, 3, 20);
+    List<byte[]> chunks = sender.captureSnapshot().readChunks(10_000);
+    chunks.get(5)[0] ^= (byte) (isTruncated ? 0 : 1);
+
+    restoreChunks(isTruncated ? chunks.subList(0, 5) : chunks, receiver);
+
+    assertThat(receiver.getDigest().intact()).isFalse();
+    assertThat(state.index).isZero();
   }
 
   @Test
@@ -101,7 +180,7 @@ class WorkloadDriverTest {
     WorkloadDriver driver = createDriver(new Sum(), 0);
     driver.closeState();
 
-    driver.captureSnapshot();
+    driver.captureSnapshot(WorkloadDriver.APPLIED_INDEX);
 
     assertThat(failures).singleElement().isInstanceOf(IllegalStateException.class);
   }
@@ -164,11 +243,12 @@ class WorkloadDriverTest {
   }
 
   private static void transferSnapshot(KeyValueStateMachine sender, KeyValueStateMachine receiver) {
+    restoreChunks(sender.captureSnapshot().readChunks(64), receiver);
+  }
+
+  private static void restoreChunks(List<byte[]> chunks, KeyValueStateMachine receiver) {
     SnapshotSink sink = receiver.beginRestore();
-    sender
-        .captureSnapshot()
-        .readChunks(64)
-        .forEach(chunk -> sink.writeBytes(ByteBuffer.wrap(chunk)));
+    chunks.forEach(chunk -> sink.writeBytes(ByteBuffer.wrap(chunk)));
     sink.finishRestore();
   }
 }

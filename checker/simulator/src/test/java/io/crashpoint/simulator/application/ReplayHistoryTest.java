@@ -1,9 +1,9 @@
-package io.crashpoint.simulator.workload;
+package io.crashpoint.simulator.application;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.simulator.node.WorkloadDriver.Operation;
-import io.crashpoint.simulator.node.WorkloadDriver.StateReached;
+import io.crashpoint.simulator.application.Observation.Operation;
+import io.crashpoint.simulator.application.Observation.StateReached;
 import io.crashpoint.target.workload.StoreDigest;
 import java.util.Map;
 import java.util.TreeMap;
@@ -51,6 +51,6 @@ class ReplayHistoryTest {
 
   private static StateReached createState(long index, long digest, String name, StoreDigest store) {
     return new StateReached(
-        Operation.OPEN, index, index, digest, new TreeMap<>(Map.of(name, store)));
+        Operation.OPEN, index, index, digest, new TreeMap<>(Map.of(name, store)), null);
   }
 }

@@ -1,0 +1,72 @@
+package io.crashpoint.simulator.application;
+
+import io.crashpoint.target.workload.StoreDigest;
+import java.util.Locale;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/** What a {@link WorkloadDriver} reports. */
+public sealed interface Observation {
+  /** What a state has just done. */
+  enum Operation {
+    OPEN,
+    APPLY,
+    RESTORE;
+
+    /** Returns a phrase such as "after open". */
+    public String formatSite() {
+      return "after " + name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** A command is about to be applied. A crash in the apply may leave it in the state. */
+  record CommandGiven(long index, long callId, Bytes command) implements Observation {}
+
+  /**
+   * The state after an operation.
+   *
+   * @param expectedIndex the index of the command or the snapshot; {@code appliedIndex} for an open
+   * @param result that of the command; null for another operation, or a state without results
+   */
+  record StateReached(
+      Operation operation,
+      long expectedIndex,
+      long appliedIndex,
+      long digest,
+      SortedMap<String, StoreDigest> stores,
+      @Nullable Bytes result)
+      implements Observation {
+    /** Returns the last command that any store includes. */
+    long getHighestIndex() {
+      return stores.values().stream()
+          .mapToLong(StoreDigest::appliedIndex)
+          .reduce(expectedIndex, Math::max);
+    }
+  }
+
+  /** The state at {@code appliedIndex} has answered the query of the call {@code callId}. */
+  record QueryAnswered(long callId, long appliedIndex, Bytes result) implements Observation {}
+
+  /** The state's check of its invariants threw {@code error}. */
+  record InvariantViolated(AssertionError error) implements Observation {}
+
+  /** The state has been in the application's situations with these {@code names}. */
+  record SituationsReached(Set<String> names) implements Observation {}
+
+  /** A flush has returned, so no crash may lower the applied index below {@code index}. */
+  record FlushCompleted(long index) implements Observation {}
+
+  /** The state has written a snapshot of {@code byteCount} bytes. */
+  record SnapshotWritten(long byteCount) implements Observation {}
+
+  /**
+   * The library gives a snapshot through {@code coveredIndex} to a state at the lower {@code
+   * appliedIndex}. The restore may discard the flushed state first.
+   *
+   * @param flushedDiskId the disk that was flushed for the snapshot, or {@link
+   *     WorkloadObligation#NO_DISK_ID}
+   */
+  record RestoreStarted(long coveredIndex, long appliedIndex, long flushedDiskId)
+      implements Observation {}
+}
