@@ -17,19 +17,16 @@ public final class ApiClient {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
 
-  private final HttpClient client = createHttpClient();
+  private final HttpClient client =
+      HttpClient.newBuilder()
+          .version(HttpClient.Version.HTTP_1_1)
+          .proxy(HttpClient.Builder.NO_PROXY)
+          .connectTimeout(Duration.ofSeconds(1))
+          .build();
   private final AccessToken token;
 
   public ApiClient(AccessToken token) {
     this.token = token;
-  }
-
-  static HttpClient createHttpClient() {
-    return HttpClient.newBuilder()
-        .version(HttpClient.Version.HTTP_1_1)
-        .proxy(HttpClient.Builder.NO_PROXY)
-        .connectTimeout(Duration.ofSeconds(1))
-        .build();
   }
 
   public HttpResponse<String> sendRequest(String method, String url, String body, Duration timeout)

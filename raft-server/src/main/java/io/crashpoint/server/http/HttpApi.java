@@ -7,7 +7,6 @@ import io.crashpoint.transport.ForwardingProofs;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.http.HttpConnectTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -160,7 +159,7 @@ public final class HttpApi {
       return ApiResponse.createError(
           504, "outcome unknown: the leader was replaced before it answered");
     }
-    if (failure instanceof ConnectException || failure instanceof HttpConnectTimeoutException) {
+    if (failure instanceof ConnectException) {
       return ApiResponse.createError(503, "the leader is unreachable; retry");
     }
     if (!(failure instanceof IOException || failure instanceof TimeoutException)) {

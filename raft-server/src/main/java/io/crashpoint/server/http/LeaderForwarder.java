@@ -2,21 +2,16 @@ package io.crashpoint.server.http;
 
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.server.config.AddressResolver;
+import io.crashpoint.server.http.LeaderConnections.Response;
 import io.crashpoint.transport.ForwardingProofs;
 import io.crashpoint.transport.NodeAddress;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -44,9 +39,7 @@ final class LeaderForwarder {
   private final AddressResolver addresses;
   private final IntFunction<@Nullable ForwardingProofs> proofsOfPeer;
   private final AsyncSemaphore connectionPermits;
-  private final Executor releaseExecutor =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("forwarder", true));
-  private final HttpClient client = ApiClient.createHttpClient();
+  private final LeaderConnections connections = new LeaderConnections();
 
   LeaderForwarder(
       int nodeId,
@@ -79,7 +72,7 @@ final class LeaderForwarder {
         .exceptionally(answer::completeExceptionally);
     // Asynchronous, so that a queue of requests that fail at once does not recurse.
     answer.whenCompleteAsync(
-        (response, failure) -> connectionPermits.releasePermit(permit), releaseExecutor);
+        (response, failure) -> connectionPermits.releasePermit(permit), connections.getExecutor());
     watchLeader(leaderId, answer);
     return answer;
   }
@@ -93,13 +86,11 @@ final class LeaderForwarder {
     if (proofs == null) {
       return CompletableFuture.failedFuture(new ConnectException());
     }
-    HttpRequest forwardedRequest =
-        HttpRequest.newBuilder(URI.create(leader.formatUrl() + escapeTarget(request.uri())))
-            .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(request.body()))
-            .header(FORWARDED_HEADER, proofs.requestProof())
-            .build();
-    CompletableFuture<HttpResponse<byte[]>> exchange =
-        client.sendAsync(forwardedRequest, HttpResponse.BodyHandlers.ofByteArray());
+    CompletableFuture<Response> exchange =
+        connections.sendRequest(
+            leader,
+            new ApiRequest(request.method(), escapeTarget(request.uri()), request.body(), true),
+            proofs.requestProof());
     answer.whenComplete(
         (response, failure) -> {
           if (failure != null) {
@@ -111,20 +102,20 @@ final class LeaderForwarder {
         .thenApply(
             response ->
                 new ApiResponse(
-                    response.statusCode(),
-                    response.headers().firstValue("Content-Type").orElse("application/json"),
+                    response.status(),
+                    response.headers().get("Content-Type", "application/json"),
                     response.body(),
                     leader.formatUrl()));
   }
 
   /** The leader omits the proof only if it refuses the connection, or the request proof expired. */
-  private static CompletableFuture<HttpResponse<byte[]>> verifyResponse(
-      HttpResponse<byte[]> response, ForwardingProofs proofs) {
-    if (response.headers().allValues(FORWARDED_HEADER).contains(proofs.responseProof())) {
+  private static CompletableFuture<Response> verifyResponse(
+      Response response, ForwardingProofs proofs) {
+    if (response.headers().getAll(FORWARDED_HEADER).contains(proofs.responseProof())) {
       return CompletableFuture.completedFuture(response);
     }
     return CompletableFuture.failedFuture(
-        response.statusCode() == 401 || response.statusCode() == 503
+        response.status() == 401 || response.status() == 503
             ? new ApiException(503, "the leader refused this node's connection; retry")
             : new IOException("the response from the leader's address has no proof of peer-key"));
   }
@@ -155,7 +146,7 @@ final class LeaderForwarder {
         });
   }
 
-  /** Percent-encodes the bytes that curl sends as they are and {@link URI} refuses. */
+  /** Percent-encodes the bytes that curl sends as they are, and that an encoder would alter. */
   private static String escapeTarget(String target) {
     StringBuilder escaped = new StringBuilder();
     for (byte character : target.getBytes(StandardCharsets.ISO_8859_1)) {
