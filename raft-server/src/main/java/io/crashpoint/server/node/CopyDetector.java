@@ -3,12 +3,15 @@ package io.crashpoint.server.node;
 import io.crashpoint.raft.admin.NodeDirectories;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -82,27 +85,29 @@ public final class CopyDetector {
     return ((FileTime) Files.getAttribute(file, "unix:ctime")).to(TimeUnit.NANOSECONDS);
   }
 
+  /** A power loss may tear the line, which then is no evidence, like a missing file. */
   private @Nullable State readState() throws IOException {
     String line = StateFiles.readLine(stateFile);
-    if (line == null) {
+    if (line == null || !line.matches("[12] [01] [0-8][0-9]{18} [0-9a-f]+")) {
       return null;
     }
-    if (!line.matches("1 [01] [0-8][0-9]{18} [01]")) {
-      throw new IOException(stateFile + " is damaged, expected format version 1 and three numbers");
-    }
     String[] fields = line.split(" ", -1);
-    return new State(Integer.parseInt(fields[1]), Long.parseLong(fields[2]), fields[3].equals("1"));
+    State state =
+        new State(Integer.parseInt(fields[1]), Long.parseLong(fields[2]), fields[3].equals("1"));
+    return line.matches("1 .* [01]") || line.equals(formatState(state)) ? state : null;
   }
 
   private void writeState(State state) throws IOException {
-    StateFiles.writeLine(
-        stateFile,
-        String.format(
-            Locale.ROOT,
-            "1 %d %019d %d",
-            state.markerIndex(),
-            state.changeTimeNanos(),
-            state.copied() ? 1 : 0));
+    StateFiles.writeLine(stateFile, formatState(state));
     savedState = state;
+  }
+
+  /** Version 2 has a checksum where version 1 had {@code copied}. */
+  private static String formatState(State state) {
+    String text =
+        String.format(Locale.ROOT, "2 %d %019d", state.markerIndex(), state.changeTimeNanos());
+    CRC32C checksum = new CRC32C();
+    checksum.update(text.getBytes(StandardCharsets.US_ASCII));
+    return text + " " + HexFormat.of().toHexDigits((int) checksum.getValue());
   }
 }

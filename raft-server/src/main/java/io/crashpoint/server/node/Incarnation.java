@@ -49,6 +49,8 @@ record Incarnation(int number, Event.DiskOrigin diskOrigin) {
     Event.DiskOrigin origin = assumedOrigin;
     if (!isFormatted(nodeDirectory)) {
       origin = Event.DiskOrigin.REPLACED;
+    } else if (stored.equals(TracePosition.DAMAGED) || traced.equals(TracePosition.DAMAGED)) {
+      origin = Event.DiskOrigin.UNKNOWN;
     } else if (stored.isBefore(traced)) {
       origin = Event.DiskOrigin.ROLLED_BACK;
     } else if (stored.incarnation() > traced.incarnation()) {

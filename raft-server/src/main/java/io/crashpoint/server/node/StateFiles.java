@@ -25,7 +25,7 @@ final class StateFiles {
     }
   }
 
-  /** Durably writes the ASCII {@code line}. Only an overwrite that keeps the size is atomic. */
+  /** Durably writes the ASCII {@code line}. A power loss may tear it on a poor drive. */
   static void writeLine(Path file, String line) throws IOException {
     String content = line + "\n";
     if (Files.exists(file) && Files.size(file) == content.length()) {

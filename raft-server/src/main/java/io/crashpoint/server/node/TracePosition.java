@@ -11,17 +11,20 @@ import java.util.Locale;
 record TracePosition(int incarnation, long sequence) {
   static final TracePosition NONE = new TracePosition(0, 0);
 
+  /** Stands for a line that a power loss has torn. */
+  static final TracePosition DAMAGED = new TracePosition(-1, 0);
+
   /** The sequence of a file of format version 1, which holds only the incarnation. */
   static final long UNKNOWN_SEQUENCE = -1;
 
-  /** Returns {@link #NONE} if {@code file} does not exist. */
+  /** Returns {@link #NONE} if {@code file} does not exist, and possibly {@link #DAMAGED}. */
   static TracePosition readFile(Path file) throws IOException {
     String line = StateFiles.readLine(file);
     if (line == null) {
       return NONE;
     }
     if (!line.matches("1 [0-9]{1,9}|2 [0-9]{9} [0-9]{18}")) {
-      throw new IOException(file + " is damaged, expected format version 1 or 2 and its numbers");
+      return DAMAGED;
     }
     String[] fields = line.split(" ", -1);
     return new TracePosition(

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.EventSink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -71,9 +73,31 @@ class CopyDetectorTest {
   @Test
   void marksUnconfirmedCopyOfRelease040AsLost() throws IOException {
     Path stateFile = node.resolve("marker-state");
-    Files.writeString(stateFile, Files.readString(stateFile).replace(" 0\n", " 1\n"));
+    Files.writeString(stateFile, Files.readString(stateFile).replaceFirst("2 (.*) \\w+", "1 $1 1"));
 
     assertThat(isMarkedLostAtStart(node)).isTrue();
+  }
+
+  @Test
+  void tornStateIsNoEvidenceOfACopy() throws IOException {
+    Path stateFile = node.resolve("marker-state");
+    Files.writeString(stateFile, Files.readString(stateFile).replaceFirst(" 1(\\d{18})", " 2$1"));
+    assertThat(isMarkedLostAtStart(node)).isFalse();
+
+    Files.write(stateFile, new byte[33]);
+    assertThat(isMarkedLostAtStart(node)).isFalse();
+  }
+
+  @Test
+  void tornPositionContinuesFromTheClock() throws IOException {
+    Files.write(Incarnation.getPositionFile(node), new byte[31]);
+
+    Incarnation incarnation =
+        Incarnation.countStart(
+            node, new TracePosition(5, 0), Event.DiskOrigin.RETAINED, Instant.EPOCH);
+
+    assertThat(incarnation)
+        .isEqualTo(new Incarnation(EventSink.MIN_CLOCK_INCARNATION, Event.DiskOrigin.UNKNOWN));
   }
 
   /** Only the mark changes the hard state of a stopped node. */
