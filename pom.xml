@@ -40,6 +40,7 @@
     <module>fleet/launcher</module>
     <module>raft-transport</module>
     <module>raft-server</module>
+    <module>targets/raft-server</module>
     <module>fleet/services</module>
     <module>checker/desugar</module>
     <module>cli</module>

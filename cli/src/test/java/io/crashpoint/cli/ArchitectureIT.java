@@ -55,6 +55,7 @@ class ArchitectureIT {
           Map.entry("targets.sofajraft", List.of("target")),
           Map.entry("targets.microraft", List.of("target")),
           Map.entry("server", List.of("targets.raft", "disk", "model", "transport")),
+          Map.entry("targets.raftserver", List.of("server")),
           Map.entry("transport", List.of("raft", "launcher")),
           Map.entry("campaign", List.of("report")),
           Map.entry("junit", List.of("campaign")),
@@ -106,6 +107,9 @@ class ArchitectureIT {
         .resideInAPackage("io.crashpoint.simulator..")
         .and()
         .doNotHaveSimpleName("MembershipRequests")
+        .and()
+        // It only carries the requests of that class to a client process, and repeats the last.
+        .doNotHaveSimpleName("ClientOperator")
         .should()
         .callMethodWhere(
             target(nameMatching("changeVoters|removeLearner"))

@@ -23,16 +23,17 @@ final class UnsupportedSituations {
     boolean reportsVoters = profile.claimLevel().includes(ClaimLevel.VOTERS);
     boolean reportsLog = profile.claimLevel().includes(ClaimLevel.LOG);
     boolean joint = profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
-    boolean reportsSnapshots = profile.claimLevel().includes(ClaimLevel.STATE_MACHINE);
+    boolean reportsState = profile.claimLevel().includes(ClaimLevel.STATE_MACHINE);
     return switch (situation) {
       case SNAPSHOT,
           INSTALL,
           RECOVERY_FROM_SNAPSHOT,
           CRASH_IN_INSTALL,
           RESTARTED_NODE_SENDS_SNAPSHOT ->
-          reportsSnapshots;
+          reportsState;
       case VOTERS_CHANGED ->
-          reportsVoters || capabilities.contains(Capability.CLIENT_VOTER_CHANGES);
+          reportsVoters
+              || (!reportsState && capabilities.contains(Capability.CLIENT_VOTER_CHANGES));
       case INSTALL_ACROSS_VOTER_CHANGE, RETAINED_VOTER_CRASH_IN_INSTALL -> reportsVoters;
       case JOINT_CONFIGURATION, CRASH_IN_JOINT_CONFIGURATION -> reportsVoters && joint;
       case SNAPSHOT_OF_JOINT_CONFIGURATION, INSTALL_DURING_JOINT_CONFIGURATION ->

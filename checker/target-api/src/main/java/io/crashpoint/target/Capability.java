@@ -1,5 +1,7 @@
 package io.crashpoint.target;
 
+import io.crashpoint.trace.ClaimLevel;
+
 /** An optional feature of a library. A campaign uses only the features that its target declares. */
 public enum Capability {
   // Operations that steps may request
@@ -145,5 +147,29 @@ public enum Capability {
    * Once a clean stop has completed, the library changes no file, sends no message and does not
    * call the state machine, although its process runs on and may still call it.
    */
-  STOP_ENDS_WORK
+  STOP_ENDS_WORK;
+
+  /** Returns whether steps or checks use this at {@code level}. Most need log indexes. */
+  public boolean isUsableAt(ClaimLevel level) {
+    return switch (this) {
+      case CLIENT_VOTER_CHANGES -> level == ClaimLevel.CLIENTS;
+      case REJOIN_AFTER_REMOVAL,
+          LEADERSHIP_TRANSFER,
+          CLEAN_STOP,
+          STOP_CLOSES_FILES,
+          STOP_ENDS_WORK,
+          SMALL_GROUPS,
+          SINGLE_VOTER,
+          IO_ERROR_HANDLING,
+          PROGRESS_AFTER_IO_ERROR,
+          LOST_DISK_RECOVERY,
+          DURABLE_FORMAT,
+          FOREIGN_FILES,
+          SHORT_READS,
+          WALL_CLOCK_JUMPS,
+          ANY_CLOCK_ORIGIN ->
+          true;
+      default -> level != ClaimLevel.CLIENTS;
+    };
+  }
 }

@@ -4,6 +4,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
+import io.crashpoint.trace.ClaimLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,10 +18,12 @@ final class UnusedDeclarations {
   /** {@code settings} are the target's defaults. */
   static List<CheckResult> listUnused(Target target, NodeSettings settings) {
     List<CheckResult> results = new ArrayList<>();
+    ClaimLevel level = target.getProtocolProfile().claimLevel();
     addResult(
         results,
         "capabilities",
         Arrays.stream(Capability.values())
+            .filter(capability -> capability.isUsableAt(level))
             .filter(capability -> !target.getCapabilities().contains(capability))
             .map(Capability::name));
     addResult(
@@ -38,6 +41,9 @@ final class UnusedDeclarations {
                     "toleratesPartialPartitions", !target.toleratesPartialPartitions(settings)),
                 Map.entry("hasRequestTimeouts", !target.hasRequestTimeouts(settings)))
             .filter(Map.Entry::getValue)
+            .filter(
+                method ->
+                    level != ClaimLevel.CLIENTS || method.getKey().equals("getSettingChoices"))
             .map(Map.Entry::getKey));
     addResult(
         results,

@@ -5,9 +5,11 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.LargeStack;
 import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.threads.WaitKind;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -399,7 +401,11 @@ public class SimulatedThread implements Runnable {
 
   /** Another thread's stack is empty, which {@link Thread#getStackTrace} allows. */
   public StackTraceElement[] getStackTrace() {
-    return equals(currentThread()) ? new Throwable().getStackTrace() : new StackTraceElement[0];
+    return equals(currentThread())
+        ? Arrays.stream(new Throwable().getStackTrace())
+            .map(StaticFields::restoreFrame)
+            .toArray(StackTraceElement[]::new)
+        : new StackTraceElement[0];
   }
 
   public static Map<SimulatedThread, StackTraceElement[]> getAllStackTraces() {

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.sockets;
 
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
@@ -43,6 +44,7 @@ public final class PortableStackTraces {
     return Arrays.stream(frames)
         .takeWhile(frame -> !frame.getClassName().equals(ThreadScheduler.class.getName()))
         .filter(frame -> !HIDDEN_CLASSES.matcher(frame.getClassName()).lookingAt())
+        .map(StaticFields::restoreFrame)
         // Serialization writes a repeated instance of a string as a reference.
         .map(
             frame ->

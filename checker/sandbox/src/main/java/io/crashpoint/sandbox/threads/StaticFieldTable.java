@@ -3,17 +3,15 @@ package io.crashpoint.sandbox.threads;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the static fields of one incarnation, and initializes each class on its first use. */
 final class StaticFieldTable {
   private final ThreadScheduler scheduler;
   private final Map<Class<?>, Initialization> initializations = new HashMap<>();
-  private final Set<Class<?>> failedTypes = new HashSet<>();
+  private final Map<Class<?>, Throwable> failures = new HashMap<>();
   private @Nullable StaticFields[] initializedFields = new StaticFields[0];
 
   /** An index is unique in one class loader, but a node also runs the codec of another build. */
@@ -44,9 +42,12 @@ final class StaticFieldTable {
   }
 
   private StaticFields initializeFields(int index, Class<?> type) {
-    if (failedTypes.contains(type)) {
-      throw new NoClassDefFoundError(
-          "Could not initialize class " + type.getName().replace(StaticFields.NAME_SUFFIX, ""));
+    if (failures.containsKey(type)) {
+      NoClassDefFoundError error =
+          new NoClassDefFoundError(
+              "Could not initialize class " + type.getName().replace(StaticFields.NAME_SUFFIX, ""));
+      error.initCause(failures.get(type));
+      throw error;
     }
     ScheduledThread thread = scheduler.getCurrentThread();
     Initialization running = initializations.get(type);
@@ -64,10 +65,10 @@ final class StaticFieldTable {
     try {
       started.fields.initialize();
     } catch (RuntimeException exception) {
-      failedTypes.add(type);
+      failures.put(type, exception);
       throw new ExceptionInInitializerError(exception);
     } catch (Error error) {
-      failedTypes.add(type);
+      failures.put(type, error);
       throw error;
     } finally {
       thread.nonPreemptibleDepth--;

@@ -16,6 +16,9 @@ public abstract class StaticFields {
   /** The static method of a subclass that returns the running node's instance. */
   public static final String GETTER = "getCurrent";
 
+  /** The method that holds the code of a class's static initializer. */
+  public static final String INITIALIZER = "crashpoint$initialize";
+
   private static final ClassValue<Optional<MethodHandle>> GETTERS =
       new ClassValue<>() {
         @Override
@@ -88,5 +91,13 @@ public abstract class StaticFields {
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("cannot create " + type.getName(), exception);
     }
+  }
+
+  /** Gives the frame of a moved initializer its original name, for which a library may search. */
+  public static StackTraceElement restoreFrame(StackTraceElement frame) {
+    return frame.getMethodName().equals(INITIALIZER)
+        ? new StackTraceElement(
+            frame.getClassName(), "<clinit>", frame.getFileName(), frame.getLineNumber())
+        : frame;
   }
 }

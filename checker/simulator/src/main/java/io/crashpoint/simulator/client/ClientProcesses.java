@@ -6,6 +6,7 @@ import io.crashpoint.simulator.client.ClientRequests.Request;
 import io.crashpoint.simulator.cluster.ClientProcess;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Event.OperationResult;
@@ -125,6 +126,7 @@ public final class ClientProcesses {
                   request.callId(), result, requests.getValueName(reply.value())));
           if (reply.failure() == null) {
             reportLeader(node, request, reply);
+            node.withIncarnation(Incarnation::recordProgress);
           } else {
             recordFailure(processIndex, node, reply.failure());
           }

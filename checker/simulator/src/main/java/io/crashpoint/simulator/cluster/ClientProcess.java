@@ -13,7 +13,6 @@ import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.ProcessEnvironment;
 import io.crashpoint.trace.Event;
-import io.crashpoint.trace.NodeSet;
 
 /**
  * A process without a replica, on a machine of its own. It has its own disk, threads, connections
@@ -28,7 +27,6 @@ public final class ClientProcess implements IncarnationHost {
   private final ProcessEnvironment environment;
   private final EventQueue queue;
 
-  /** Client processes are the last nodes of a trace: Z, then Y. */
   private final int traceId;
 
   private long sequence;
@@ -37,7 +35,7 @@ public final class ClientProcess implements IncarnationHost {
     this.recorder = recorder;
     this.id = id;
     queue = context.queue();
-    traceId = NodeSet.MAX_NODE_COUNT - 1 - (id - context.scenario().settings().getNodeCount());
+    traceId = tcp.getTraceId(id);
     incarnation = new Incarnation(context, this, id, 1, DiskImage.EMPTY);
     environment = new ProcessView(context, incarnation);
     tcpHost =

@@ -78,6 +78,11 @@ public final class TcpTransport implements TcpLinks {
         id < nodeCount ? ProcessEnvironment.getHostName(id) : "client-" + (id - nodeCount + 1));
   }
 
+  /** Returns the id of {@code host} in a trace, where clients are the last nodes: Z, then Y. */
+  public int getTraceId(int host) {
+    return host < nodeCount ? host : NodeSet.MAX_NODE_COUNT - 1 - (host - nodeCount);
+  }
+
   /** Applies {@code filter} in addition to the partitions, until another is set. */
   public void setDropFilter(LinkFilter filter) {
     dropFilter = filter;
@@ -149,7 +154,7 @@ public final class TcpTransport implements TcpLinks {
     long checksum = Digests.hashCommand(bytes) & 0xffff_ffffL;
     return new Event.MessageSent(
         network.createMessageId(),
-        receiver < nodeCount ? receiver : NodeSet.NO_NODE,
+        getTraceId(receiver),
         new Message(Message.Kind.OTHER, 0, bytes.length, checksum, false));
   }
 }

@@ -135,8 +135,10 @@ public final class Recorder {
     for (int index = 1; index < eventTraces.length; index++) {
       eventTraces[index].validateEvent(node, incarnation, event);
     }
-    for (GroupTrace trace : eventTraces) {
-      trace.notifyObservers(node, event);
+    // Observers follow nodes. A client process has a higher id.
+    int nodeCount = context.scenario().settings().getNodeCount();
+    for (int index = 0; index < eventTraces.length && node < nodeCount; index++) {
+      eventTraces[index].notifyObservers(node, event);
     }
     groupListener.onEvent(queue.getNowMicros(), node, incarnation, groupSequence, event);
   }

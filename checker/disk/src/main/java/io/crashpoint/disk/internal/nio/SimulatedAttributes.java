@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Basic and POSIX attributes. The creation and access times are the modification time.
+ * Basic and POSIX attributes. The creation, access and change times are the modification time.
  *
  * <p>The size and the time enter the read set only when they are asked for, so a test such as
  * {@code Files.isRegularFile} does not make a recovery depend on them.
@@ -40,6 +40,8 @@ final class SimulatedAttributes implements PosixFileAttributes {
       return Map.of("nlink", inode.countLinks());
     } else if (selection.equals("unix:ino")) {
       return Map.of("ino", (long) inode.getId());
+    } else if (selection.equals("unix:ctime")) {
+      return Map.of("ctime", lastModifiedTime());
     }
     String names =
         selection.startsWith("basic:") || selection.startsWith("posix:")

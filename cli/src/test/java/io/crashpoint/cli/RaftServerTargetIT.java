@@ -1,0 +1,97 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The key-value service on its own sockets, at the claim level CLIENTS. */
+class RaftServerTargetIT {
+  @TempDir Path directory;
+
+  @Test
+  @Tag("long")
+  void passesEveryCheckOfVerifyTarget() {
+    String output =
+        new Launcher(directory)
+            .runCommand("verify-target", "--target", "raft-server", "--runs", 3)
+            .assertStatus(0)
+            .output();
+
+    assertThat(output).contains("passed    voter change", "passed    client compare-and-set");
+  }
+
+  @Test
+  void traceOfAVoterChangeAndAPowerLossValidates() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            version: 1
+            steps:
+              - write: 20
+              - snapshot: all
+              - change_voters: {to: [A, B, D]}
+              - crash: {nodes: all, kind: power-loss, loss: all}
+              - restart: all
+            """);
+
+    launcher
+        .runCommand("replay", script, "--target", "raft-server", "--trace-output", "trace")
+        .assertStatus(0);
+
+    launcher.runCommand("validate", "trace").assertStatus(0);
+  }
+
+  @Test
+  @Tag("long")
+  void patchedServerLosesAnAcknowledgedWrite() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String jar =
+        launcher
+            .runProcess(
+                List.of(
+                    Launcher.ROOT.resolve("mutants/build").toString(),
+                    "--target",
+                    "raft-server",
+                    Launcher.ROOT.resolve("mutants/ack-before-log-sync.patch").toString()))
+            .assertStatus(0)
+            .output()
+            .strip();
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            version: 1
+            disk: {model: linux}
+            steps:
+              - write: 20
+              - stall_disk: {nodes: all, duration: 1s}
+              - burst: {count: 30, nodes: leader}
+              - wait: 150ms
+              - crash: {nodes: all, kind: power-loss, loss: all}
+              - restart: all
+            """);
+    launcher.runCommand("replay", script, "--target", "raft-server").assertStatus(0);
+
+    Launcher.Result result =
+        launcher.runCommand(
+            "replay",
+            script,
+            "--target",
+            "raft-server",
+            "--library",
+            jar,
+            "--trace-output",
+            "trace");
+
+    assertThat(result.assertStatus(1).output()).contains("violation[not-linearizable]");
+    assertThat(launcher.runCommand("validate", "trace").assertStatus(1).output())
+        .contains("not-linearizable");
+  }
+}
