@@ -27,6 +27,22 @@
     <dt>baseline</dt><dd>${java.util.Objects.toString(report.provenance().baselineDirectory(), "none")}</dd>
     <dt>not covered</dt><dd><a href="#rule-checks">${String.join("; ", report.describeUncovered())}</a></dd>
   </dl>
+  @for(Check check : report.checks())
+    @if(check.verdict() != Verdict.PASS)<p class="failed-check"><span class="badge ${check.getLabel()}">${check.getLabel()}</span> <a href="#checks">${check.name()}</a></p>@endif
+  @endfor
+</header>
+<main>
+@if(!groups.isEmpty())
+  !{WorkList workList = new WorkList(report);}
+  <h2>Work list <span class="note">by severity, grouped by probable bug</span></h2>
+  <section class="card" id="index">
+    @for(ReportedGroup group : groups)
+      @template.group(report, workList, group)
+    @endfor
+  </section>
+@endif
+<h2>Checks</h2>
+<section class="card">
   <dl class="counts">
     @template.count("planned", report.getPlannedCount(), false)
     @template.count("run", totals.getCompletedCount(), false)
@@ -42,16 +58,7 @@
       <tr><td><span class="badge ${check.getLabel()}">${check.getLabel()}</span></td><th>${check.name()}</th><td>${check.detail()}</td></tr>
     @endfor
   </table>
-</header>
-<main>
-@if(!groups.isEmpty())
-  <h2>Findings <span class="note">grouped by probable bug</span></h2>
-  <section class="card" id="index">
-    @for(ReportedGroup group : groups)
-      @template.group(report, group)
-    @endfor
-  </section>
-@endif
+</section>
 @if(!report.listMuteMatches().isEmpty())
   <h2>Mutes</h2>
   <section class="card" id="mutes">

@@ -21,7 +21,7 @@
   .finding .facts dt { margin-top: 6px; }
   .finding .cause { font-size: 15px; }
   h1 .headline { display: block; }
-  header .counts { column-gap: 20px; }
+  body .counts { column-gap: 20px; }
   .finding .answers tr > :nth-child(n) { box-sizing: border-box; width: 50%; }
 }
 @endraw
@@ -57,6 +57,10 @@ th { overflow-wrap: normal; }
 /* The browser lays out only the visible ones of thousands of entries. */
 .entry { padding: 3px 0; content-visibility: auto; contain-intrinsic-size: auto 47px; }
 .entry:not(:first-child) { margin-left: 20px; }
+.settings.default { color: var(--text); font-weight: 600; }
+.history { color: var(--dim); }
+.history :is(th, td) { font-size: 12px; font-weight: normal; white-space: nowrap; }
+.history td { color: var(--text); }
 .entry:target { background: var(--blue-tint); }
 .id, .badges, .sweep { white-space: nowrap; }
 .changed { background: var(--red-tint); }

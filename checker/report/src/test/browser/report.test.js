@@ -96,6 +96,57 @@ test("a campaign with only muted findings says so, and lists its groups and mute
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than a phone");
 });
 
+test("the work list names every finding with its owner, settings and five nights", async () => {
+  const syncBug = "mutants/ack-before-log-sync.patch";
+  const voteBug = "mutants/vote-term-and-candidate-split.patch";
+  const owner = "<b id=injected>storage</b>";
+  writeConfig("bugs", {
+    bugs: [
+      { owner, ticket: "https://tracker.example/RAFT-1", findings: ["unsynced-write of log/*"] },
+      { title: "Split from its group", ticket: "javascript:alert(1)", findings: ["wrong-recovered-vote: *"] },
+    ],
+  });
+  const config = writeConfig("night", { runs: 40, bugs: "bugs.yaml", steps: [{ write: 3 }, { crash: "B" }, { restart: "B" }, { elect: "B" }] });
+  const nights = [[syncBug], [syncBug], [voteBug], [voteBug], [syncBug, voteBug]];
+  const builds = [];
+  let report;
+  for (const [index, patches] of nights.entries()) {
+    const baseline = report ? ["--baseline", report.directory] : [];
+    report = await openReport("night", 1, [config, "--library", readOutput("mutants/build", ...patches), ...baseline]);
+    // Each campaign of this test runs today, so its history gets an earlier date.
+    const file = path.join(report.directory, "history.json");
+    const text = fs.readFileSync(file, "utf8");
+    const { date, build } = JSON.parse(text).nights.at(-1);
+    fs.writeFileSync(file, text.replaceAll(date, `2020-01-0${index + 1}`));
+    builds.push(build);
+  }
+  const { page, directory, stdout } = report;
+  const { findings } = JSON.parse(fs.readFileSync(path.join(directory, "summary.json"), "utf8"));
+
+  assert.match(await page.textContent("h2"), /^Work list/);
+  assert.deepEqual((await page.locator("#index .entry > a:first-of-type").allTextContents()).sort(), findings.map(({ title }) => title).sort());
+  const severities = ["data loss", "inconsistency", "unsafe protocol", "unavailability"];
+  const ranks = (await page.locator("#index .group").evaluateAll((groups) => groups.map((group) => group.querySelector(".entry .badge").textContent))).map((label) => severities.indexOf(label));
+  assert.deepEqual(ranks, ranks.filter((rank) => rank >= 0).sort());
+  findings.forEach(({ title }) => assert.ok(stdout.slice(stdout.indexOf("\nreport ")).includes(title), title));
+
+  const locateEntry = (prefix) => page.locator(`#${findings.find(({ signature }) => signature.startsWith(prefix)).id}`);
+  const sync = locateEntry("unsynced-write of log/");
+  assert.equal(await sync.locator(".owner").textContent(), owner);
+  assert.equal(await sync.locator("a.ticket").getAttribute("href"), "https://tracker.example/RAFT-1");
+  assert.equal(await sync.locator(".settings").textContent(), "default settings");
+  await sync.locator("summary").click();
+  assert.equal(await sync.locator("summary").textContent(), `First seen on 2020-01-01, in build ${builds[0]}`);
+  assert.match((await sync.locator(".history td").allTextContents()).join(" "), /^[\d.]+% [\d.]+% – – [\d.]+%$/);
+  const vote = locateEntry("wrong-recovered-vote: ");
+  assert.equal(await vote.locator("summary").textContent(), `First seen on 2020-01-03, in build ${builds[2]}`);
+  assert.equal(await page.locator(".group", { hasText: "Split from its group" }).locator(".entry").count(), 1);
+  assert.equal(await page.locator("#injected, a[href^=javascript]").count(), 0);
+  await page.screenshot({ path: path.join(outputRoot, "work-list.png") });
+  await page.setViewportSize({ width: 390, height: 900 });
+  assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than a phone");
+});
+
 test("markup in an exception and a profile name stays text", async () => {
   const name = `<script id=injected>document.title="x"</script>"'&`;
   const config = writeConfig("markup", { runs: 16, profiles: [{ name, steps: [{ write: 2 }, { crash: "B" }] }] });

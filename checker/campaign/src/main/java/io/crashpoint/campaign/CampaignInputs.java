@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.report.Tracking;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.crashpoint.campaign.finding.Baseline;
@@ -42,7 +43,7 @@ public record CampaignInputs(
     @Nullable Canary canary,
     Map<String, CampaignConfig> includes,
     @Nullable Baseline baseline,
-    @Nullable Gate gate,
+    @Nullable Gate gate, Tracking tracking,
     List<Situation> exemptSituations,
     boolean failFast,
     long timeLimitNanos,
@@ -104,8 +105,7 @@ public record CampaignInputs(
         otherCanary,
         includes,
         otherBaseline,
-        otherGate,
-        exemptSituations,
+        otherGate, tracking, exemptSituations,
         failFast,
         timeLimitNanos,
         startTimeMillis,
@@ -125,6 +125,7 @@ public record CampaignInputs(
     hash.putLong(timeLimitNanos).putString(commands.systemProperties().toString());
     hash.putByteArray(canary == null ? new byte[0] : Files.readAllBytes(canary.source()));
     hash.putString(gate == null ? "" : gate.oldBuildId() + gate.knownIds());
+ hash.putString(tracking.toString());
     config.policy().mutes().forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));
     for (int index = 0; index <= includes.size(); index++) {
       CampaignConfig searched = getSearchConfig(index);

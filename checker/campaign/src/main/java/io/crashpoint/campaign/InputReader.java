@@ -1,5 +1,8 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.task.history.History;
+import io.crashpoint.report.Tracking;
+import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.finding.Baseline;
@@ -45,7 +48,8 @@ public final class InputReader {
     for (String name : policy.savedFindings()) {
       paths.addAll(FindingFile.listSavedFiles(directory.resolve(name)));
     }
-    if (policy.canary() != null) {
+    Optional.ofNullable(policy.bugsFile()).map(directory::resolve).ifPresent(paths::add);
+if (policy.canary() != null) {
       paths.add(Canary.locateCanary(policy.canary(), request).source());
     }
     return paths;
@@ -69,10 +73,10 @@ public final class InputReader {
       if (own.canary() != null
           || !own.includes().isEmpty()
           || !own.savedFindings().isEmpty()
-          || !own.mutes().isEmpty()) {
+          || !own.mutes().isEmpty() || own.bugsFile() != null) {
         throw new ConfigException(
             name
-                + ": an included file cannot set require.canary, include, saved_findings or muted");
+                + ": an included file cannot set require.canary, include, saved_findings, bugs or muted");
       }
       checkFile(build, request, name, included);
 
@@ -90,6 +94,7 @@ public final class InputReader {
     CampaignConfig config = request.config();
     var unused = new RunExecutor(build.createCampaign(config), build.target());
     Duration timeLimit = request.timeLimit();
+ List<KnownBug> bugs = policy.bugsFile() == null ? List.of() : KnownBug.readFile(directory.resolve(policy.bugsFile()));
     return new CampaignInputs(
         config,
         policy.canary() == null ? null : Canary.locateCanary(policy.canary(), request),
@@ -97,7 +102,7 @@ public final class InputReader {
         baseline == null && policy.savedFindings().isEmpty()
             ? null
             : Baseline.readBaseline(build.bundle(), baseline, saved),
-        /* gate= */ null,
+        /* gate= */ null, baseline == null ? new Tracking(History.EMPTY, List.of(), bugs) : HistoryFile.readTracking(baseline, bugs),
         UnsupportedSituations.listSituations(
             build.target().getTarget().getProtocolProfile(),
             build.target().getTarget().getCapabilities()),
@@ -121,7 +126,8 @@ public final class InputReader {
 
   /**
    * Returns {@code inputs} for a gate against {@code oldBundle}. It reruns no finding that the
-   * baseline has recorded on that build, since such a finding could only be pre-existing.
+   * baseline has recorded on that build, since such a finding could only be pre-existing. It also reruns the
+ * fixed ones, since the change may revert a fix.
    *
    * @throws IllegalArgumentException if {@code oldBundle} does not load
    */
@@ -131,7 +137,7 @@ public final class InputReader {
     try (Build oldBuild = Build.loadBuild(oldBundle)) {
       oldBuildId = oldBuild.id();
     }
-    Baseline baseline = inputs.baseline();
+    Baseline baseline = inputs.baseline() == null ? null : inputs.baseline().withFixedFindings(inputs.tracking().fixedFiles());
     SortedSet<String> knownIds =
         baseline == null ? new TreeSet<>() : baseline.listIdsOfBuild(oldBuildId);
     SortedSet<String> changedMethods =

@@ -41,7 +41,7 @@ final class ReportArchive {
           OutputDirectory.SUMMARY,
           OutputDirectory.RUNS,
           CorpusFile.NAME,
-          ChangedCode.FILE_NAME,
+          ChangedCode.FILE_NAME, HistoryFile.NAME,
           OutputDirectory.HTML,
           OutputDirectory.JUNIT);
   private static final Pattern FINDING_NAME =
@@ -148,10 +148,10 @@ final class ReportArchive {
         buildId == null ? List.of() : listFiles(directory, SavedBuilds.formatDirectory(buildId));
     List<String> names = new ArrayList<>();
     for (String name : listReportNames(directory, manifest, jarNames)) {
-      // A baseline needs its corpus and each of its findings, even if they are edited.
+      // A baseline needs its corpus, its history and each of its findings, even if they are edited.
       boolean isBaselineInput =
           manifest.listNames().contains(name)
-              && (name.startsWith(OutputDirectory.FINDINGS) || name.equals(CorpusFile.NAME));
+              && (name.startsWith(OutputDirectory.FINDINGS) || name.equals(CorpusFile.NAME) || name.equals(HistoryFile.NAME));
       if (Files.isRegularFile(FileManifest.locateFile(directory, name))
           && (!listed || isBaselineInput || manifest.isUnmodified(name))) {
         names.add(name);

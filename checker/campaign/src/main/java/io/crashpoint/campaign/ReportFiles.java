@@ -1,5 +1,6 @@
 package io.crashpoint.campaign;
 
+import io.crashpoint.report.WorkList;
 import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.Build;
@@ -43,6 +44,10 @@ public final class ReportFiles {
     // A campaign that stopped at its first finding does not read the whole library.
     if (report.uncoveredSites() != null) {
       texts.put(ChangedCode.FILE_NAME, ChangedCode.formatLines(build.bundle()));
+    }
+    if (report.gate() == null) {
+      WorkList workList = new WorkList(report);
+      texts.put(HistoryFile.NAME, HistoryFile.formatHistory(workList.getHistory(), workList.listFixedFiles()));
     }
     texts.put(OutputDirectory.SUMMARY, SummaryWriter.formatSummary(report));
     texts.forEach((name, text) -> files.putIfAbsent(name, StoredText.wrapText(text)));

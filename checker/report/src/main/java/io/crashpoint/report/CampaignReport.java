@@ -46,7 +46,7 @@ public record CampaignReport(
     Instant time,
     @Nullable UncoveredSites uncoveredSites,
     CheckCoverage checkCoverage,
-    @Nullable GateReport gate) {
+    @Nullable GateReport gate, Tracking tracking) {
   /** Accompanies every report with a muted finding. */
   private static final String MUTE_WARNING =
       "Muted runs count as violated, and another bug can share a muted signature. Only a build with the fix can pass.";
@@ -137,8 +137,7 @@ public record CampaignReport(
         usage,
         time,
         uncoveredSites,
-        checkCoverage,
-        gate);
+        checkCoverage, gate, tracking);
   }
 
   public List<ReportedGroup> listGroups() {
@@ -269,7 +268,7 @@ public record CampaignReport(
             LocalDate.ofInstant(time, ZoneOffset.UTC).plusDays(SUGGESTED_MUTE_DAYS));
   }
 
-  private LocalDate getDate() {
+  LocalDate getDate() {
     return LocalDate.ofInstant(time, ZoneOffset.UTC);
   }
 

@@ -1,5 +1,8 @@
 package io.crashpoint.report;
 
+import io.crashpoint.scenario.config.KnownBug;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import io.crashpoint.model.Severity;
 import io.crashpoint.triage.grouping.Grouper;
 import java.util.ArrayList;
@@ -16,9 +19,10 @@ import java.util.stream.Collectors;
  *
  * @param findings those of this campaign, the most frequent first
  * @param absentFindings the earlier ones that this campaign does not show
+ * @param givenTitle that of the {@link KnownBug} that has made this group; else empty
  */
 public record ReportedGroup(
-    FindingStatus status, List<ReportedFinding> findings, List<EarlierFinding> absentFindings) {
+    FindingStatus status, List<ReportedFinding> findings, List<EarlierFinding> absentFindings, String givenTitle) {
   /**
    * Returns the groups of {@code report}: those with findings, most severe first, and then the
    * others.
@@ -31,7 +35,7 @@ public record ReportedGroup(
                     EarlierFinding::group, LinkedHashMap::new, Collectors.toList()));
     List<ReportedGroup> groups = new ArrayList<>();
     for (List<ReportedFinding> findings :
-        Grouper.groupFindings(report.findings(), ReportedFinding::getGroupingFeatures)) {
+        partitionFindings(report)) {
       List<EarlierFinding> earlier =
           findings.stream().flatMap(finding -> report.findEarlier(finding).stream()).toList();
       List<EarlierFinding> absent = new ArrayList<>();
@@ -39,7 +43,7 @@ public record ReportedGroup(
           finding ->
               absent.addAll(
                   Objects.requireNonNullElse(absentByGroup.remove(finding.group()), List.of())));
-      groups.add(new ReportedGroup(computeStatus(report, findings), findings, absent));
+      groups.add(new ReportedGroup(computeStatus(report, findings), findings, absent, findGivenTitle(report, findings.get(0))));
     }
     // A gate's reader needs what the change has introduced before any old bug.
     groups.sort(
@@ -53,9 +57,21 @@ public record ReportedGroup(
                 groups.add(
                     new ReportedGroup(
                         Collections.min(absent.stream().map(EarlierFinding::status).toList()),
-                        List.of(),
-                        absent)));
+                        List.of(), absent, "")));
     return groups;
+  }
+
+  private static List<List<ReportedFinding>> partitionFindings(CampaignReport report) {
+    Map<String, List<ReportedFinding>> findingsByTitle =
+        report.findings().stream()
+            .sorted(Comparator.comparingLong(ReportedFinding::getRunCount).reversed())
+            .collect(Collectors.groupingBy(finding -> findGivenTitle(report, finding), TreeMap::new, Collectors.toList()));
+    List<ReportedFinding> untitled = Objects.requireNonNullElse(findingsByTitle.remove(""), List.of());
+    return Stream.concat(findingsByTitle.values().stream(), Grouper.groupFindings(untitled, ReportedFinding::getGroupingFeatures).stream()).toList();
+  }
+
+  private static String findGivenTitle(CampaignReport report, ReportedFinding finding) {
+    return report.tracking().findBug(finding).map(KnownBug::title).orElse("");
   }
 
   /** A group is a guess, so its known findings must not make a new bug look like a known one. */
@@ -69,7 +85,7 @@ public record ReportedGroup(
     return findings.isEmpty() ? absentFindings.get(0).group() : findings.get(0).getId();
   }
 
-  public String getTitle() {
+  public String getTitle() { if (!givenTitle.isEmpty()) { return givenTitle; }
     return findings.isEmpty()
         ? absentFindings.stream()
             .filter(earlier -> earlier.id().equals(getId()))

@@ -1,5 +1,7 @@
 package io.crashpoint.report;
 
+import io.crashpoint.task.history.FindingFacts;
+import io.crashpoint.task.history.FindingHistory;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -139,10 +141,12 @@ public final class SummaryWriter {
           .put("muted", report.isMuted(group));
       group.findings().forEach(finding -> groupIdsByFinding.put(finding.getId(), group.getId()));
     }
-    for (ReportedFinding finding : report.findings()) {
+    WorkList workList = new WorkList(report);
+for (ReportedFinding finding : report.findings()) {
       ObjectNode object = findings.addObject();
       writeFinding(object, report, finding);
       object.put("group", groupIdsByFinding.get(finding.getId()));
+ writeHistory(object, workList.getHistory(finding));
     }
     ArrayNode mutes = summary.putArray("mutes");
     for (MuteMatch match : report.listMuteMatches()) {
@@ -167,6 +171,11 @@ public final class SummaryWriter {
             .put("detail", earlier.detail());
       }
     }
+  }
+
+  private static void writeHistory(ObjectNode object, FindingHistory history) {
+    FindingFacts facts = history.facts();
+    object.put("first_date", history.first().date()).put("first_build", history.first().build()).put("default_settings", facts.occursWithDefaults()).put("owner", facts.owner()).put("ticket", facts.ticket());
   }
 
   private static void writeCheckCoverage(ArrayNode array, CheckCoverage coverage) {

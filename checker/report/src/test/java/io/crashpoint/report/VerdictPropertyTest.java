@@ -266,8 +266,7 @@ class VerdictPropertyTest {
         new Usage(0, 0, 0, 0),
         TIME,
         null,
-        new CheckCoverage(List.of()),
-        gate);
+        new CheckCoverage(List.of()), gate, Tracking.NONE);
   }
 
   private static RunResult createResult(RunTask run, List<String> violated) {
@@ -322,6 +321,6 @@ class VerdictPropertyTest {
             VIOLATION,
             0,
             0);
-    return new ReportedFinding(finding, List.of(), null, Path.of("finding.yaml"), "", null, "", 0);
+    return new ReportedFinding(finding, List.of(), List.of(), null, Path.of("finding.yaml"), "", null, "", 0);
   }
 }

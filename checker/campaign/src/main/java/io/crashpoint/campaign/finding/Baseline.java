@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.finding;
 
+import io.crashpoint.report.Tracking;
 import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.sandbox.TargetBundle;
 import java.io.IOException;
@@ -39,6 +40,11 @@ public record Baseline(List<FindingFile> findings, SortedSet<String> changedMeth
         .filter(file -> !file.saved() && buildId.equals(file.parseConfig().finding().get("build")))
         .map(FindingFile::id)
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  public Baseline withFixedFindings(List<Tracking.FixedFile> fixedFiles) {
+    Stream<FindingFile> fixed = fixedFiles.stream().map(file -> new FindingFile("the fixed finding " + file.id(), file.id(), file.id(), file.text(), /* saved= */ false));
+    return new Baseline(Stream.concat(findings.stream(), fixed).toList(), changedMethods);
   }
 
   /** Returns this baseline without its findings with {@code ids}. It keeps all saved findings. */

@@ -35,7 +35,10 @@ public final class FindingRerun {
   /** Calls that change the disk, on each side of the fault's. */
   private static final int NEIGHBOUR_DISTANCE = 8;
 
-  private static final int MAX_VARIANT_COUNT = 100;
+  /** Starts the name of the profile of a rerun's findings. */
+ public static final String PROFILE_PREFIX = "rerun of ";
+
+ private static final int MAX_VARIANT_COUNT = 100;
 
   /**
    * The outcome of a rerun, as plain values.
@@ -69,7 +72,7 @@ public final class FindingRerun {
     this.file = file;
     CampaignConfig config = file.parseConfig();
     header = config.finding();
-    recorded = new RecordedScenario(build, config, "rerun of " + file.id());
+    recorded = new RecordedScenario(build, config, PROFILE_PREFIX + file.id());
     variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
   }
 

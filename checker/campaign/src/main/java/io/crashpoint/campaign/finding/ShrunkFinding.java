@@ -1,5 +1,9 @@
 package io.crashpoint.campaign.finding;
 
+import io.crashpoint.scenario.step.Step;
+import java.util.stream.Stream;
+import io.crashpoint.scenario.step.Scenario;
+import java.util.Map;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -205,22 +209,30 @@ public record ShrunkFinding(
       Build build, FindingGroup group, ReplayCommands commands, Path findingsDirectory) {
 
     Path file = findingsDirectory.resolve(group.id() + ".yaml");
+    Scenario scenario = build.createScenario(ConfigReader.parse(cause.id(), fileText));
     return new ReportedFinding(
         new Finding(
             group,
             cause,
-            seed,
-            build.createScenario(ConfigReader.parse(cause.id(), fileText)),
+            seed, scenario,
             evidence.violation(),
-            traceDigest,
-            faultCount),
-        suspectedLocations,
+            traceDigest, faultCount), listChangedSettings(build, scenario), suspectedLocations,
         evidence,
         file,
         fileText,
         ownConfig ? file : commands.configFile(),
         commands.formatFileCommand(file),
         cpuSeconds);
+  }
+
+  /** A step may change a setting of one node, which is then no default either. */
+  private static List<String> listChangedSettings(Build build, Scenario scenario) {
+    Map<String, List<String>> choicesByName = build.target().getTarget().getSettingChoices();
+    Stream<Map.Entry<String, String>> reconfigured =
+        scenario.steps().stream().flatMap(step -> step instanceof Step.Reconfigure change ? Stream.of(Map.entry(change.setting(), change.value())) : Stream.empty());
+    return Stream.concat(scenario.library().entrySet().stream(), reconfigured)
+        .filter(setting -> choicesByName.getOrDefault(setting.getKey(), List.of()).indexOf(setting.getValue()) != 0)
+        .map(setting -> setting.getKey() + "=" + setting.getValue()).distinct().toList();
   }
 
   /**

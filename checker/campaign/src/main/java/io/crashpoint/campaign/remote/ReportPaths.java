@@ -26,7 +26,7 @@ record ReportPaths(Path submittedFindings, Path downloadedFindings, Collection<S
 
   /** The other files have only paths that are relative to the output directory. */
   byte[] rewriteFile(String name, byte[] content) {
-    if (!name.endsWith(".json") && !name.endsWith(".xml")) {
+    if (!name.equals(OutputDirectory.SUMMARY) && !name.endsWith(".xml")) {
       return content;
     }
     String text = new String(content, StandardCharsets.UTF_8);

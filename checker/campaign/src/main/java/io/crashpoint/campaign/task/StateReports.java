@@ -127,8 +127,7 @@ public final class StateReports {
         usage.get(),
         Instant.ofEpochMilli(inputs.startTimeMillis()),
         uncoveredSites,
-        checkCoverage,
-        gateReport);
+        checkCoverage, gateReport, inputs.tracking());
   }
 
   private static List<EarlierFinding> collectReruns(
@@ -168,6 +167,8 @@ public final class StateReports {
               ? rerun.withBaselineText(formatExample(build, inputs, observed))
               : rerun);
     }
+    // A gate reports a finding that an earlier change has fixed only if it is back.
+    inputs.tracking().fixedFiles().stream().filter(file -> inputs.gate() != null && !observedById.containsKey(file.id())).forEach(file -> carried.removeIf(earlier -> earlier.id().equals(file.id())));
     return EarlierFinding.mergeReruns(carried, List.copyOf(observedById.keySet()));
   }
 

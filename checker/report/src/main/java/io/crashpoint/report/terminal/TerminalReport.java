@@ -1,5 +1,7 @@
 package io.crashpoint.report.terminal;
 
+import io.crashpoint.report.ReportedFinding;
+import io.crashpoint.report.WorkList;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
@@ -156,7 +158,7 @@ public final class TerminalReport {
     return String.join("\n", lines) + "\n";
   }
 
-  private static List<String> formatGroupLines(CampaignReport report) {
+  private static List<String> formatGroupLines(CampaignReport report) { WorkList workList = new WorkList(report);
     List<String> lines = new ArrayList<>();
     for (ReportedGroup group : report.listGroups()) {
       lines.add(
@@ -170,16 +172,7 @@ public final class TerminalReport {
             .filter(finding -> !report.isMuted(finding))
             .forEach(finding -> lines.add(formatLine("", "not muted: " + finding.getSignature())));
       }
-      if (report.gate() != null && group.findings().size() > 1) {
-        group.findings().stream()
-            .filter(finding -> !report.isAccepted(finding))
-            .forEach(
-                finding ->
-                    lines.add(
-                        formatLine(
-                            "",
-                            report.getStatus(finding).getLabel() + ": " + finding.getSignature())));
-      }
+      group.findings().forEach(finding -> lines.add(formatLine("", describeFinding(report, workList, group, finding))));
       for (EarlierFinding earlier : group.absentFindings()) {
         lines.add(
             formatLine(
@@ -187,6 +180,17 @@ public final class TerminalReport {
       }
     }
     return lines;
+  }
+
+  /** The line of {@code group} already has the title of its first finding. */
+  private static String describeFinding(CampaignReport report, WorkList workList, ReportedGroup group, ReportedFinding finding) {
+    String title = finding.finding().cause().title();
+    return "[%s%s] %s(%s)"
+        .formatted(
+            ValueType.formatName(finding.getRule().getSeverity()),
+            report.getStatus(finding) == group.status() ? "" : ", " + report.getStatus(finding).getLabel(),
+            title.equals(group.getTitle()) ? "" : title + " ",
+            workList.describeFinding(finding));
   }
 
   private static String formatLine(String label, String text) {

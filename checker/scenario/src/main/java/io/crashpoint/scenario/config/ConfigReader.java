@@ -48,14 +48,15 @@ public final class ConfigReader {
   public static CampaignConfig read(Path file) {
     if (Files.isDirectory(file)) {
       throw new ConfigException(
-          file + ": expected a YAML file, but found a directory; pass a bundle with --target");
-    }
-    try {
+          file + ": expected a YAML file, but found a directory; pass a bundle with --target"); }
+ return parse(file.toString(), readText(file)); }
+
+ static String readText(Path file) { try {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw new ConfigException(
             file + ": the file is larger than the limit of " + MAX_FILE_BYTES + " bytes");
       }
-      return parse(file.toString(), Files.readString(file));
+      return Files.readString(file);
     } catch (NoSuchFileException exception) {
       throw new ConfigException(file + ": no such file");
     } catch (CharacterCodingException exception) {
@@ -224,7 +225,7 @@ public final class ConfigReader {
     return entries;
   }
 
-  private static void checkVersion(YamlValue entry) {
+  static void checkVersion(YamlValue entry) {
     if (!entry.getText().matches(CampaignConfig.FORMAT_VERSION + "(\\.0)?")) {
       throw entry.createError(
           "this release reads version "

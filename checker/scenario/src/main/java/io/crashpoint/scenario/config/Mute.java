@@ -26,13 +26,11 @@ public record Mute(Key key, String value, String reason, LocalDate until) {
   }
 
   private boolean matchesExactly(String id, String signature) {
-    return key == Key.ID ? value.equals(id) : matchesSignature(signature);
-  }
+    return key == Key.ID ? value.equals(id) : matchesPattern(value, signature); }
 
-  private boolean matchesSignature(String signature) {
-    String[] parts = value.split("\\*", -1);
+ static boolean matchesPattern(String pattern, String signature) { String[] parts = pattern.split("\\*", -1);
     if (parts.length == 1 || !signature.startsWith(parts[0])) {
-      return value.equals(signature);
+      return pattern.equals(signature);
     }
     int offset = 0;
     for (int index = 0; index < parts.length - 1; index++) {

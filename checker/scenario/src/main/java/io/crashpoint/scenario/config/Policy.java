@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeatedRunCount the largest number of runs that are repeated to check determinism
  * @param includes further campaign files, as the file spells them
  * @param savedFindings finding files, or directories of them, as the file spells them
+ * @param bugsFile the file of {@link KnownBug}s as the file spells it, or null
  */
 public record Policy(
     @Nullable String canary,
@@ -26,7 +27,7 @@ public record Policy(
     int repeatedRunCount,
     List<Mute> mutes,
     List<String> includes,
-    List<String> savedFindings) {
+    List<String> savedFindings, @Nullable String bugsFile) {
   /**
    * A number of runs: {@code runCount}, plus {@code partsPerMillion} of the campaign rounded down.
    */

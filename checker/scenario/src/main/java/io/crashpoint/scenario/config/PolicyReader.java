@@ -30,7 +30,7 @@ final class PolicyReader {
           "require.repeated_runs",
           "muted",
           "include",
-          "saved_findings");
+          "saved_findings", "bugs");
   static final List<String> MUTE_KEYS = List.of("id", "signature", "reason", "until");
   private static final ValueType<Long> RUN_COUNT =
       ValueType.createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT);
@@ -48,6 +48,7 @@ final class PolicyReader {
   private final Map<String, Mute> mutes = new LinkedHashMap<>();
   private List<String> includes = List.of();
   private List<String> savedFindings = List.of();
+ private @Nullable String bugsFile;
 
   /** Reads {@code entry}, whose key is one of {@link #KEYS}. */
   void readEntry(YamlValue entry) {
@@ -60,7 +61,8 @@ final class PolicyReader {
       case "require.repeated_runs" ->
           repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
       case "muted" -> entry.getElements().forEach(this::readMute);
-      case "include" ->
+      case "bugs" -> bugsFile = entry.getNonEmptyText();
+case "include" ->
           includes = entry.getElements().stream().map(YamlValue::getNonEmptyText).toList();
       case "saved_findings" ->
           savedFindings = entry.getElements().stream().map(YamlValue::getNonEmptyText).toList();
@@ -77,8 +79,7 @@ final class PolicyReader {
         fullSizeRuns,
         repeatedRunCount,
         List.copyOf(mutes.values()),
-        includes,
-        savedFindings);
+        includes, savedFindings, bugsFile);
   }
 
   private static void readSituations(YamlValue entry, Map<Situation, Policy.Minimum> minimums) {
@@ -131,13 +132,7 @@ final class PolicyReader {
       throw element.createError(
           "expected {id: ID, reason: TEXT, until: YYYY-MM-DD}, or signature: PATTERN instead of id");
     }
-    Map<String, YamlValue> fields = new HashMap<>();
-    for (YamlValue field : element.getEntries("")) {
-      if (!MUTE_KEYS.contains(field.key())) {
-        throw field.createUnknownKeyError(MUTE_KEYS.stream());
-      }
-      fields.put(field.key(), field);
-    }
+    Map<String, YamlValue> fields = element.getFields(MUTE_KEYS);
     Function<String, YamlValue> require =
         key ->
             Optional.ofNullable(fields.get(key))

@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import java.util.HashMap;
 import io.crashpoint.scenario.setting.ValueType;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -113,6 +114,18 @@ record YamlValue(String fileName, int line, String key, Node node) {
   List<YamlValue> getEntries(String keyPrefix) {
     return List.copyOf(
         collectEntries(keyPrefix, Collections.newSetFromMap(new IdentityHashMap<>())).values());
+  }
+
+  /** Returns the entries of a mapping by their keys, each of which must be among {@code keys}. */
+  Map<String, YamlValue> getFields(List<String> keys) {
+    Map<String, YamlValue> fields = new HashMap<>();
+    for (YamlValue field : getEntries("")) {
+      if (!keys.contains(field.key())) {
+        throw field.createUnknownKeyError(keys.stream());
+      }
+      fields.put(field.key(), field);
+    }
+    return fields;
   }
 
   /** Own keys precede merged ones, and an earlier merged mapping precedes a later one. */

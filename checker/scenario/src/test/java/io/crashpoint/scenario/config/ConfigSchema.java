@@ -32,6 +32,7 @@ final class ConfigSchema {
           "profiles": {"type": "array", "minItems": 1, "items": {"$ref": "#/$defs/profile", "unevaluatedProperties": false}},
           "include": {"$ref": "#/$defs/paths"},
           "saved_findings": {"$ref": "#/$defs/paths"},
+          "bugs": {"type": "string", "minLength": 1},
           "muted": {"type": "array", "items": {
             "type": "object", "additionalProperties": false, "required": ["reason", "until"],
             "oneOf": [{"required": ["id"]}, {"required": ["signature"]}],

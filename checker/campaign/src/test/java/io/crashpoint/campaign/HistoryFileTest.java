@@ -1,0 +1,56 @@
+package io.crashpoint.campaign;
+
+import io.crashpoint.report.Tracking;
+import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.Signatures;
+import io.crashpoint.task.history.FindingFacts;
+import io.crashpoint.task.history.History;
+import io.crashpoint.task.history.NightFindings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+class HistoryFileTest {
+  /** The fields of release 0.4.0 that a history uses. */
+  private static final String SUMMARY =
+      """
+      {"version": 1, "build": "0123456789abcdef", "runs": {"completed": 200}, "findings": [
+        {"id": "unsynced-write-0000000000", "signature": "unsynced-write of node-A/log", "title": "Missing fsync",
+         "severity": "data-loss", "run_count": 50, "profiles": ["small"]}]}
+      """;
+
+  @TempDir Path directory;
+
+  private Tracking readTracking() throws IOException {
+    return HistoryFile.readTracking(directory, List.of());
+  }
+
+  @Test
+  void startsFromTheSummaryOfAnEarlierReleaseAndReadsWhatItWrites() throws IOException {
+    Files.writeString(directory.resolve("summary.json"), SUMMARY);
+    History converted = readTracking().history();
+    String id = Signatures.computeId("unsynced-write of node-NODE/log");
+    assertThat(converted.indexFindings().get(id).formatRate(converted.getLastNight())).isEqualTo("25%");
+
+    FindingFacts facts = new FindingFacts("b", "s", "t", "data-loss", List.of("p"), List.of("a=1"), "owner", "ticket");
+    History history = converted.addNight(new NightFindings("2027-01-02", "build", 9, List.of(new NightFindings.Occurrence(facts, "b", 3)), List.of(id)));
+    List<Tracking.FixedFile> files = List.of(new Tracking.FixedFile(id, "steps: []\n"));
+    Files.writeString(directory.resolve(HistoryFile.NAME), HistoryFile.formatHistory(history, files));
+
+    assertThat(readTracking()).isEqualTo(new Tracking(history, files, List.of()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"version\": 1, \"nights\": [", "{\"version\": 1}", "{\"version\": 2}"})
+  void refusesADamagedHistory(String text) throws IOException {
+    Files.writeString(directory.resolve(HistoryFile.NAME), text);
+    assertThatThrownBy(this::readTracking).isInstanceOf(ConfigException.class).hasMessageContaining(HistoryFile.NAME);
+  }
+}
