@@ -121,6 +121,39 @@ test("a finished campaign shows its verdict and report on every coordinator", as
   }
 });
 
+test("the history of findings outlasts its campaigns, omits gates, and has filters", async () => {
+  const bugs = { bugs: [{ owner: "<b id=injected>storage</b>", findings: ["unsynced-write of log/*"] }] };
+  fs.writeFileSync(path.join(outputRoot, "bugs.yaml"), JSON.stringify(bugs));
+  const config = path.join(outputRoot, "night.yaml");
+  fs.writeFileSync(config, JSON.stringify({ runs: 16, bugs: "bugs.yaml", steps: [{ write: 3 }, { crash: "B" }, { restart: "B" }] }));
+  const library = ["--library", readOutput("mutants/build", "mutants/ack-before-log-sync.patch")];
+  const campaigns = [
+    ["night", 1, ...library],
+    ["gate", 1, ...library, "--against", "raft"],
+    ["night", 0, "--baseline", path.join(outputRoot, "night")],
+  ];
+  for (const [name, status, ...args] of campaigns) {
+    const { check, id } = await submitCampaign(name, config, ...args);
+    assert.equal(await check.exit, status, check.output);
+    assert.equal(await startCommand("fleet", "prune", "--older-than", "1ms", ...coordinators).exit, 0);
+    assert.equal((await page.goto(`${urls[0]}/campaigns/${id}`)).status(), 404);
+  }
+
+  await page.goto(urls[1]);
+  await page.getByRole("link", { name: "Findings" }).click();
+  const finding = page.locator(".group", { hasText: "<b id=injected>storage</b>" });
+  assert.match(await finding.innerText(), /fixed Missing fsync[^]*default settings[^]*First seen on \d{4}-\d\d-\d\d in [0-9a-f]{16}/);
+  assert.match((await finding.locator(".rates span").allTextContents()).join(" "), /^[\d.]+% fixed$/);
+  await saveScreenshots("findings");
+  for (const [text, state, count] of [["STORAGE", "fixed", 1], ["STORAGE", "new", 0], ['"><img id=injected>', "fixed", 0]]) {
+    await page.getByLabel("text").fill(text);
+    await page.getByLabel("state").selectOption(state);
+    await Promise.all([page.waitForURL(({ searchParams }) => searchParams.get("text") === text && searchParams.get("state") === state), page.click("button")]);
+    assert.equal(await page.locator(".group").count(), count);
+    assert.equal(await page.locator("#injected").count(), 0);
+  }
+});
+
 test("a time-limited campaign gets its verdict without its client, and its markup stays text", async () => {
   const config = path.join(outputRoot, "markup.yaml");
   fs.writeFileSync(config, "steps: [write: 2, crash: B]");

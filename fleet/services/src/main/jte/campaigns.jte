@@ -7,7 +7,7 @@
 @param int workerCount
 @param boolean searching
 @template.layout(title = "Campaigns", reloads = !searching, body = @`
-<p class="context">Crashpoint · <span id="fleet-size">${formatCount(workerCount, "worker")} in contact</span></p>
+<p class="context">Crashpoint · <span id="fleet-size">${formatCount(workerCount, "worker")} in contact</span> · <a href="/findings">Findings</a></p>
 <h1>Campaigns</h1>
 @if(searching)
   <form action="/"><p><input name="filter" value="${filter}" aria-label="filter" placeholder="target, build, jar or id" autofocus> <button>Filter</button> <a href="/">All campaigns</a></p></form>

@@ -50,6 +50,8 @@ header { border-top: 6px solid var(--accent); }
 #state { display: inline-block; }
 header .counts { display: grid; grid-template-columns: repeat(auto-fit, minmax(140px, 1fr)); gap: 10px 16px; margin: 12px 0 0; }
 header .counts dd { margin: 0; font-size: 18px; font-weight: 600; }
+select { max-width: 100%; }
+.rates span { display: inline-block; min-width: 52px; font-size: 12px; }
 .fact { white-space: nowrap; }
 progress { display: block; width: 100%; height: 14px; accent-color: var(--accent); }
 .alert { margin: 10px 0; padding: 8px 12px; border-left: 4px solid var(--amber); border-radius: 4px; background: var(--amber-tint); }

@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param fixedFiles of the most recently fixed findings, the newest first. A gate reruns them
  */
 public record Tracking(History history, List<FixedFile> fixedFiles, List<KnownBug> bugs) {
-  public static final Tracking NONE = new Tracking(History.EMPTY, List.of(), List.of());
+  
 
   /** The {@code text} of the file of the finding {@code id}. */
   public record FixedFile(String id, String text) {}

@@ -1,5 +1,8 @@
 package io.crashpoint.report;
 
+import io.crashpoint.scenario.config.KnownBug;
+import io.crashpoint.task.history.History;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
@@ -109,6 +112,19 @@ class VerdictPropertyTest {
       verdicts.add(expected);
     }
     assertThat(verdicts).hasSize(5);
+  }
+
+  @Test
+  void onlyAKnownBugWithATitleMergesAndSplitsGroups() {
+    List<String> patterns = SIGNATURES.subList(1, 3);
+    assertThat(listGroups(new KnownBug("", "owner", "", patterns))).containsExactlyInAnyOrder(Set.copyOf(SIGNATURES.subList(0, 2)), Set.of(SIGNATURES.get(2)));
+    assertThat(listGroups(new KnownBug("title", "", "", patterns))).containsExactlyInAnyOrder(Set.of(SIGNATURES.get(0)), Set.copyOf(patterns));
+  }
+
+  private static List<Set<String>> listGroups(KnownBug bug) {
+    return createReport("", SIGNATURES, SIGNATURES, null, null, bug).listGroups().stream()
+        .map(group -> group.findings().stream().map(ReportedFinding::getSignature).collect(Collectors.toSet()))
+        .toList();
   }
 
   @Test
@@ -248,7 +264,7 @@ class VerdictPropertyTest {
       List<String> violated,
       List<String> confirmed,
       @Nullable List<EarlierFinding> baseline,
-      @Nullable GateReport gate) {
+      @Nullable GateReport gate, KnownBug... bugs) {
     CampaignConfig config = ConfigReader.parse("test", "runs: 4\n" + mutes);
     CampaignTotals totals =
         new SearchTaskRunner(
@@ -266,7 +282,7 @@ class VerdictPropertyTest {
         new Usage(0, 0, 0, 0),
         TIME,
         null,
-        new CheckCoverage(List.of()), gate, Tracking.NONE);
+        new CheckCoverage(List.of()), gate, new Tracking(History.EMPTY, List.of(), List.of(bugs)));
   }
 
   private static RunResult createResult(RunTask run, List<String> violated) {

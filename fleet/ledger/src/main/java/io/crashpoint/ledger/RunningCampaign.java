@@ -230,6 +230,7 @@ final class RunningCampaign {
     }
     if (outcome != null) {
       stopCampaign(CampaignState.FINISHED, "");
+ if (outcome.night() != null) { HistoryTable.addNight(transaction, id, outcome.night()); }
     } else {
       queueTasks(result.tasks());
     }

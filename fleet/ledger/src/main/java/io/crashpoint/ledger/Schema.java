@@ -109,6 +109,7 @@ final class Schema {
           ALTER TABLE finished_task ADD COLUMN error_count BIGINT NOT NULL DEFAULT 0;
           CREATE INDEX artifact_by_upload ON artifact (uploaded_at, hash);
           CREATE INDEX campaign_by_creation ON campaign (created_at, id);
+          CREATE TABLE finding_history (series TEXT PRIMARY KEY, updated_at BIGINT NOT NULL, content BYTEA NOT NULL);
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
           DELETE FROM open_task;
           DELETE FROM waiting_outcome

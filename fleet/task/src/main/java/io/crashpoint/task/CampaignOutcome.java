@@ -1,5 +1,7 @@
 package io.crashpoint.task;
 
+import io.crashpoint.task.history.NightFindings;
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,13 +15,14 @@ import java.util.SortedMap;
  * @param files the artifact hash of each output file, by its relative path, such as {@code
  *     report.html} or {@code findings/ID.yaml}
  * @param comparisons with a baseline, the status of each earlier and current finding by its id
+ * @param night what it adds to the history of findings; null for a gate, whose build is not merged
  */
 public record CampaignOutcome(
     String verdict,
     String headline,
     List<String> failedChecks,
     SortedMap<String, String> files,
-    Map<String, Comparison> comparisons) {
+    Map<String, Comparison> comparisons, @Nullable NightFindings night) {
   /**
    * A finding, compared with the baseline.
    *
@@ -33,9 +36,7 @@ public record CampaignOutcome(
     comparisons = Objects.requireNonNullElse(comparisons, Map.of());
   }
 
-  /** Creates the outcome of a campaign without a baseline. */
+  /** Creates the outcome of a campaign without a baseline, which adds to no history. */
   public CampaignOutcome(
       String verdict, String headline, List<String> failedChecks, SortedMap<String, String> files) {
-    this(verdict, headline, failedChecks, files, Map.of());
-  }
-}
+    this(verdict, headline, failedChecks, files, Map.of(), null); } }

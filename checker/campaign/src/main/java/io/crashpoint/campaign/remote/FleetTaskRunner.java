@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.remote;
 
+import io.crashpoint.report.WorkList;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.ReportFiles;
@@ -262,7 +263,7 @@ public final class FleetTaskRunner implements TaskRunner {
             .map(check -> check.name() + ": " + check.detail())
             .toList(),
         files,
-        compareFindings(report));
+        compareFindings(report), report.gate() == null ? new WorkList(report).getNight() : null);
   }
 
   private static Map<String, CampaignOutcome.Comparison> compareFindings(CampaignReport report) {

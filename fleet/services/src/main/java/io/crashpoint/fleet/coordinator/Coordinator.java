@@ -166,7 +166,8 @@ public final class Coordinator implements AutoCloseable {
     config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
     PageRoutes pages = new PageRoutes(ledger);
     addReadRoute(config, "/", requirePassword(pages::sendCampaignList));
-    addReadRoute(config, "/campaigns/{id}", requirePassword(pages::sendCampaign));
+    addReadRoute(config, "/findings", requirePassword(pages::sendFindings));
+addReadRoute(config, "/campaigns/{id}", requirePassword(pages::sendCampaign));
     addReadRoute(
         config,
         "/campaigns/{id}/report",

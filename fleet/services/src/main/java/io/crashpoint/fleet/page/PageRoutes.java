@@ -1,5 +1,6 @@
 package io.crashpoint.fleet.page;
 
+import io.crashpoint.task.history.History;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
@@ -32,7 +33,7 @@ public final class PageRoutes {
 
   /** Lists one page of the running campaigns, followed by the last that have stopped. */
   public void sendCampaignList(Context context) {
-    String filter = context.queryParamAsClass("filter", String.class).getOrDefault("").strip();
+    String filter = getParameter(context, "filter").strip();
     long offset =
         context
             .queryParamAsClass("offset", Integer.class)
@@ -65,6 +66,26 @@ public final class PageRoutes {
               "workerCount",
               ledger.campaigns().countWorkers());
         });
+  }
+
+  /** Shows the findings of one series of campaigns, by default that with the latest campaign. */
+  public void sendFindings(Context context) {
+    sendPage(
+        context,
+        "findings.jte",
+        () -> {
+          List<String> allSeries = ledger.histories().listSeries();
+          String requested = getParameter(context, "series");
+          String series = requested.isEmpty() && !allSeries.isEmpty() ? allSeries.get(0) : requested;
+          return Map.of(
+              "view",
+              new HistoryView(allSeries, series, ledger.histories().findHistory(series).orElse(History.EMPTY),
+                  getParameter(context, "text").strip(), getParameter(context, "severity"), getParameter(context, "state"), !getParameter(context, "defaults").isEmpty()));
+        });
+  }
+
+  private static String getParameter(Context context, String name) {
+    return context.queryParamAsClass(name, String.class).getOrDefault("");
   }
 
   public void sendCampaign(Context context) {
