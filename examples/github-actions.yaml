@@ -1,5 +1,5 @@
 # For your library's repository: copy to .github/workflows/crashpoint.yaml, and edit `env`.
-# Pull requests run the merge gate; each night runs a new seed against the previous night's findings.
+# A pull request is compared with its base. Each night runs a new seed, and continues the history of findings.
 # The repository variable CRASHPOINT_URL names a release archive that the runner can download.
 name: crashpoint
 
@@ -24,6 +24,7 @@ jobs:
     timeout-minutes: 180
     steps:
       - uses: actions/checkout@v4
+        with: {fetch-depth: 2} # A pull request is checked out as a merge, whose first parent is the base.
       - uses: actions/setup-java@v4
         with: {distribution: temurin, java-version: 17, cache: maven}
 
@@ -40,30 +41,37 @@ jobs:
         run: bash -c "$BUILD_COMMAND"
 
       - name: Restore the previous night
-        if: github.event_name == 'schedule'
         uses: actions/cache/restore@v4
         with:
           path: crashpoint-output
           key: night-${{ github.run_id }}-${{ github.run_attempt }}
           restore-keys: night-
 
-      - name: Merge check
-        if: github.event_name == 'pull_request'
-        run: crashpoint check "$MERGE_CONFIG" --target "$BUNDLE"
+      # The previous night moves away, so that it is never uploaded as this report.
+      - name: Use it as the baseline
+        run: |
+          if [[ -d crashpoint-output ]]; then
+            mv crashpoint-output "$RUNNER_TEMP/baseline"
+            echo "BASELINE=$RUNNER_TEMP/baseline" >>"$GITHUB_ENV"
+          fi
 
-      # The previous night moves away first, so that it is never uploaded as this one.
+      # Exit status 4 means that the base has every finding too.
+      - name: Merge check
+        id: gate
+        if: github.event_name == 'pull_request'
+        run: |
+          git worktree add --detach "$RUNNER_TEMP/base" HEAD^1
+          (cd "$RUNNER_TEMP/base" && bash -c "$BUILD_COMMAND")
+          crashpoint check "$MERGE_CONFIG" --target "$BUNDLE" --against "$RUNNER_TEMP/base/$BUNDLE" \
+            ${BASELINE:+--baseline "$BASELINE"} || test $? -eq 4
+
       # With a fleet, add --coordinator URL and remove --runs.
       - name: Nightly check
         id: night
         if: github.event_name == 'schedule'
         run: |
-          baseline=()
-          if [[ -d crashpoint-output ]]; then
-            mv crashpoint-output "$RUNNER_TEMP/baseline"
-            baseline=(--baseline "$RUNNER_TEMP/baseline")
-          fi
           crashpoint check "$NIGHTLY_CONFIG" --target "$BUNDLE" --seed "$(date -u +%Y%m%d)" \
-            --runs "$NIGHTLY_RUNS" --time-limit 150m "${baseline[@]}"
+            --runs "$NIGHTLY_RUNS" --time-limit 150m ${BASELINE:+--baseline "$BASELINE"}
 
       # A night with findings fails, and is the baseline that matters most.
       - name: Save this night
@@ -74,7 +82,7 @@ jobs:
           key: night-${{ github.run_id }}-${{ github.run_attempt }}
 
       - uses: actions/upload-artifact@v4
-        if: always() && (github.event_name == 'pull_request' || steps.night.outcome != 'skipped')
+        if: always() && (steps.gate.outcome != 'skipped' || steps.night.outcome != 'skipped')
         with:
           name: crashpoint
           path: |

@@ -1,4 +1,6 @@
 # A merge gate for any target. The seed and the run count are fixed, so one build always gives one result.
+#
+#   crashpoint check examples/merge-check.yaml --library new.jar --against old.jar
 version: 1
 seed: 1
 runs: 50000

@@ -28,6 +28,9 @@ require:
     install-over-diverged-log: 0.1%
     snapshot-of-joint-configuration: 0.01%
 
+# Owners, tickets and groups: see docs/reports.md.
+# bugs: bugs.yaml
+
 # muted:
 #   - {signature: 'no-progress: * in LogAppender.*', reason: The fix is in review, until: 2027-02-01}
 

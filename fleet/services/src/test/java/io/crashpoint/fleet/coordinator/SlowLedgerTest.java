@@ -51,7 +51,7 @@ final class SlowLedgerTest {
                     new GatedDatabase(ledger.database(), permits),
                     ledger.campaigns(),
                     ledger.tasks(),
-                    ledger.artifacts()),
+                    ledger.artifacts(), ledger.histories()),
                 "checker",
                 Duration.ofDays(1))) {
       CoordinatorClient client =
