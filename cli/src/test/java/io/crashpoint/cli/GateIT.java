@@ -165,11 +165,23 @@ class GateIT {
     // This campaign cannot find the bug itself.
     launcher.writeFile("campaign.yaml", "runs: 1\nstrategy: random\nsteps: [{write: 1}]\n");
     runGate(faultyJar, "raft", "--baseline", "night").assertStatus(1);
-    launcher.runCommand("check", "campaign.yaml", "--baseline", "night", "--output", "night").assertStatus(0);
-    launcher.runCommand("check", "campaign.yaml", "--baseline", "night", "--output", "night").assertStatus(0);
+    launcher
+        .runCommand("check", "campaign.yaml", "--baseline", "night", "--output", "night")
+        .assertStatus(0);
+    launcher
+        .runCommand("check", "campaign.yaml", "--baseline", "night", "--output", "night")
+        .assertStatus(0);
     assertThat(directory.resolve("night/findings")).isEmptyDirectory();
     runGate(faultyJar, "raft", "--baseline", "night").assertStatus(1);
-    assertThat(runGate(Launcher.buildMutant("legal/leader-steps-down-late"), "raft", "--baseline", "night").assertStatus(0).output()).doesNotContain("fixed");
+    assertThat(
+            runGate(
+                    Launcher.buildMutant("legal/leader-steps-down-late"),
+                    "raft",
+                    "--baseline",
+                    "night")
+                .assertStatus(0)
+                .output())
+        .doesNotContain("fixed");
     assertThat(
             launcher
                 .runCommand("check", "campaign.yaml", "--baseline", "gate")

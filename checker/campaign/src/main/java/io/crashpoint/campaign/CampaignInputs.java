@@ -1,6 +1,5 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.report.Tracking;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.crashpoint.campaign.finding.Baseline;
@@ -10,6 +9,7 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.report.Provenance;
 import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.Tracking;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Situation;
@@ -43,7 +43,8 @@ public record CampaignInputs(
     @Nullable Canary canary,
     Map<String, CampaignConfig> includes,
     @Nullable Baseline baseline,
-    @Nullable Gate gate, Tracking tracking,
+    @Nullable Gate gate,
+    Tracking tracking,
     List<Situation> exemptSituations,
     boolean failFast,
     long timeLimitNanos,
@@ -105,7 +106,9 @@ public record CampaignInputs(
         otherCanary,
         includes,
         otherBaseline,
-        otherGate, tracking, exemptSituations,
+        otherGate,
+        tracking,
+        exemptSituations,
         failFast,
         timeLimitNanos,
         startTimeMillis,
@@ -125,7 +128,7 @@ public record CampaignInputs(
     hash.putLong(timeLimitNanos).putString(commands.systemProperties().toString());
     hash.putByteArray(canary == null ? new byte[0] : Files.readAllBytes(canary.source()));
     hash.putString(gate == null ? "" : gate.oldBuildId() + gate.knownIds());
- hash.putString(tracking.toString());
+    hash.putString(tracking.toString());
     config.policy().mutes().forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));
     for (int index = 0; index <= includes.size(); index++) {
       CampaignConfig searched = getSearchConfig(index);

@@ -1,6 +1,7 @@
 package io.crashpoint.campaign;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -9,7 +10,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.finding.FindingRerun;
-import io.crashpoint.task.history.History;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.Tracking;
 import io.crashpoint.scenario.config.ConfigException;
@@ -17,6 +17,7 @@ import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.task.history.FindingFacts;
 import io.crashpoint.task.history.FindingHistory;
+import io.crashpoint.task.history.History;
 import io.crashpoint.task.history.Night;
 import io.crashpoint.task.history.NightFindings;
 import java.io.IOException;
@@ -24,18 +25,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 
 /** The file in which a campaign leaves the history of all earlier ones to the next. */
 final class HistoryFile {
   static final String NAME = "history.json";
   private static final int FORMAT_VERSION = 1;
 
-  private record Content(int version, List<Night> nights, List<FindingHistory> findings, List<Tracking.FixedFile> fixedFiles) {}
+  private record Content(
+      int version,
+      List<Night> nights,
+      List<FindingHistory> findings,
+      List<Tracking.FixedFile> fixedFiles) {}
 
   private HistoryFile() {}
 
-  /** Builds the tree itself, since a short campaign should not pay for starting an object mapper. */
+  /**
+   * Builds the tree itself, since a short campaign should not pay for starting an object mapper.
+   */
   static String formatHistory(History history, List<Tracking.FixedFile> fixedFiles) {
     ObjectNode root = JsonNodeFactory.instance.objectNode().put("version", FORMAT_VERSION);
     ArrayNode nights = root.putArray("nights");
@@ -56,11 +62,22 @@ final class HistoryFile {
   }
 
   private static ObjectNode formatNight(Night night) {
-    return JsonNodeFactory.instance.objectNode().put("number", night.number()).put("date", night.date()).put("build", night.build()).put("run_count", night.runCount());
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("number", night.number())
+        .put("date", night.date())
+        .put("build", night.build())
+        .put("run_count", night.runCount());
   }
 
   private static void writeFacts(ObjectNode object, FindingFacts facts) {
-    object.put("id", facts.id()).put("signature", facts.signature()).put("title", facts.title()).put("severity", facts.severity()).put("owner", facts.owner()).put("ticket", facts.ticket());
+    object
+        .put("id", facts.id())
+        .put("signature", facts.signature())
+        .put("title", facts.title())
+        .put("severity", facts.severity())
+        .put("owner", facts.owner())
+        .put("ticket", facts.ticket());
     facts.profiles().forEach(object.putArray("profiles")::add);
     object.putNull("settings");
     if (facts.settings() != null) {
@@ -86,30 +103,54 @@ final class HistoryFile {
     try {
       JsonNode root = mapper.readTree(file.toFile());
       if (root.path("version").asInt() != FORMAT_VERSION) {
-        throw createError(file, "expected version " + FORMAT_VERSION + ", but found '" + root.path("version") + "'");
+        throw createError(
+            file,
+            "expected version " + FORMAT_VERSION + ", but found '" + root.path("version") + "'");
       }
       Content content = mapper.treeToValue(root, Content.class);
-      return new Tracking(new History(content.nights(), content.findings()), content.fixedFiles(), bugs);
+      return new Tracking(
+          new History(content.nights(), content.findings()), content.fixedFiles(), bugs);
     } catch (JsonProcessingException exception) {
       throw createError(file, String.valueOf(exception.getOriginalMessage()));
     }
   }
 
   private static ConfigException createError(Path file, String problem) {
-    return new ConfigException("--baseline: cannot read " + file + ": " + problem + "; restore the file, or delete it to start a new history");
+    return new ConfigException(
+        "--baseline: cannot read "
+            + file
+            + ": "
+            + problem
+            + "; restore the file, or delete it to start a new history");
   }
 
   private static NightFindings convertSummary(JsonNode summary) {
     List<NightFindings.Occurrence> occurrences = new ArrayList<>();
     for (JsonNode finding : summary.path("findings")) {
       String signature = Signatures.normalizeSignature(finding.path("signature").asText());
-      String id = signature.isEmpty() ? finding.path("id").asText() : Signatures.computeId(signature);
+      String id =
+          signature.isEmpty() ? finding.path("id").asText() : Signatures.computeId(signature);
       List<String> profiles = finding.path("profiles").valueStream().map(JsonNode::asText).toList();
-      boolean rerun = profiles.stream().anyMatch(name -> name.startsWith(FindingRerun.PROFILE_PREFIX));
+      boolean rerun =
+          profiles.stream().anyMatch(name -> name.startsWith(FindingRerun.PROFILE_PREFIX));
       FindingFacts facts =
-          new FindingFacts(id, signature, finding.path("title").asText(), finding.path("severity").asText(), rerun ? List.of() : profiles, null, "", "");
-      occurrences.add(new NightFindings.Occurrence(facts, id, rerun ? 0 : finding.path("run_count").asLong()));
+          new FindingFacts(
+              id,
+              signature,
+              finding.path("title").asText(),
+              finding.path("severity").asText(),
+              rerun ? List.of() : profiles,
+              null,
+              "",
+              "");
+      occurrences.add(
+          new NightFindings.Occurrence(facts, id, rerun ? 0 : finding.path("run_count").asLong()));
     }
-    return new NightFindings("", summary.path("build").asText(), summary.at("/runs/completed").asLong(), occurrences, List.of());
+    return new NightFindings(
+        "",
+        summary.path("build").asText(),
+        summary.at("/runs/completed").asLong(),
+        occurrences,
+        List.of());
   }
 }

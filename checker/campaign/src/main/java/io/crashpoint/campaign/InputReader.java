@@ -1,8 +1,5 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.task.history.History;
-import io.crashpoint.report.Tracking;
-import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.finding.Baseline;
@@ -13,12 +10,15 @@ import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.report.Provenance;
 import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.Tracking;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.sandbox.coverage.LibraryLines;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.scenario.config.Policy;
+import io.crashpoint.task.history.History;
 import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ public final class InputReader {
       paths.addAll(FindingFile.listSavedFiles(directory.resolve(name)));
     }
     Optional.ofNullable(policy.bugsFile()).map(directory::resolve).ifPresent(paths::add);
-if (policy.canary() != null) {
+    if (policy.canary() != null) {
       paths.add(Canary.locateCanary(policy.canary(), request).source());
     }
     return paths;
@@ -73,7 +73,8 @@ if (policy.canary() != null) {
       if (own.canary() != null
           || !own.includes().isEmpty()
           || !own.savedFindings().isEmpty()
-          || !own.mutes().isEmpty() || own.bugsFile() != null) {
+          || !own.mutes().isEmpty()
+          || own.bugsFile() != null) {
         throw new ConfigException(
             name
                 + ": an included file cannot set require.canary, include, saved_findings, bugs or muted");
@@ -94,7 +95,10 @@ if (policy.canary() != null) {
     CampaignConfig config = request.config();
     var unused = new RunExecutor(build.createCampaign(config), build.target());
     Duration timeLimit = request.timeLimit();
- List<KnownBug> bugs = policy.bugsFile() == null ? List.of() : KnownBug.readFile(directory.resolve(policy.bugsFile()));
+    List<KnownBug> bugs =
+        policy.bugsFile() == null
+            ? List.of()
+            : KnownBug.readFile(directory.resolve(policy.bugsFile()));
     return new CampaignInputs(
         config,
         policy.canary() == null ? null : Canary.locateCanary(policy.canary(), request),
@@ -102,7 +106,10 @@ if (policy.canary() != null) {
         baseline == null && policy.savedFindings().isEmpty()
             ? null
             : Baseline.readBaseline(build.bundle(), baseline, saved),
-        /* gate= */ null, baseline == null ? new Tracking(History.EMPTY, List.of(), bugs) : HistoryFile.readTracking(baseline, bugs),
+        /* gate= */ null,
+        baseline == null
+            ? new Tracking(History.EMPTY, List.of(), bugs)
+            : HistoryFile.readTracking(baseline, bugs),
         UnsupportedSituations.listSituations(
             build.target().getTarget().getProtocolProfile(),
             build.target().getTarget().getCapabilities()),
@@ -126,8 +133,8 @@ if (policy.canary() != null) {
 
   /**
    * Returns {@code inputs} for a gate against {@code oldBundle}. It reruns no finding that the
-   * baseline has recorded on that build, since such a finding could only be pre-existing. It also reruns the
- * fixed ones, since the change may revert a fix.
+   * baseline has recorded on that build, since such a finding could only be pre-existing. It also
+   * reruns the fixed ones, since the change may revert a fix.
    *
    * @throws IllegalArgumentException if {@code oldBundle} does not load
    */
@@ -137,7 +144,10 @@ if (policy.canary() != null) {
     try (Build oldBuild = Build.loadBuild(oldBundle)) {
       oldBuildId = oldBuild.id();
     }
-    Baseline baseline = inputs.baseline() == null ? null : inputs.baseline().withFixedFindings(inputs.tracking().fixedFiles());
+    Baseline baseline =
+        inputs.baseline() == null
+            ? null
+            : inputs.baseline().withFixedFindings(inputs.tracking().fixedFiles());
     SortedSet<String> knownIds =
         baseline == null ? new TreeSet<>() : baseline.listIdsOfBuild(oldBuildId);
     SortedSet<String> changedMethods =

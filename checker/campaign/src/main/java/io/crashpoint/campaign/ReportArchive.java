@@ -41,7 +41,8 @@ final class ReportArchive {
           OutputDirectory.SUMMARY,
           OutputDirectory.RUNS,
           CorpusFile.NAME,
-          ChangedCode.FILE_NAME, HistoryFile.NAME,
+          ChangedCode.FILE_NAME,
+          HistoryFile.NAME,
           OutputDirectory.HTML,
           OutputDirectory.JUNIT);
   private static final Pattern FINDING_NAME =
@@ -151,7 +152,9 @@ final class ReportArchive {
       // A baseline needs its corpus, its history and each of its findings, even if they are edited.
       boolean isBaselineInput =
           manifest.listNames().contains(name)
-              && (name.startsWith(OutputDirectory.FINDINGS) || name.equals(CorpusFile.NAME) || name.equals(HistoryFile.NAME));
+              && (name.startsWith(OutputDirectory.FINDINGS)
+                  || name.equals(CorpusFile.NAME)
+                  || name.equals(HistoryFile.NAME));
       if (Files.isRegularFile(FileManifest.locateFile(directory, name))
           && (!listed || isBaselineInput || manifest.isUnmodified(name))) {
         names.add(name);

@@ -1,6 +1,5 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.report.WorkList;
 import io.crashpoint.campaign.corpus.ChangedCode;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.library.Build;
@@ -8,6 +7,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.report.WorkList;
 import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.report.xml.JUnitWriter;
@@ -47,7 +47,9 @@ public final class ReportFiles {
     }
     if (report.gate() == null) {
       WorkList workList = new WorkList(report);
-      texts.put(HistoryFile.NAME, HistoryFile.formatHistory(workList.getHistory(), workList.listFixedFiles()));
+      texts.put(
+          HistoryFile.NAME,
+          HistoryFile.formatHistory(workList.getHistory(), workList.listFixedFiles()));
     }
     texts.put(OutputDirectory.SUMMARY, SummaryWriter.formatSummary(report));
     texts.forEach((name, text) -> files.putIfAbsent(name, StoredText.wrapText(text)));

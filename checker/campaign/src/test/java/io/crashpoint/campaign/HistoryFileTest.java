@@ -1,5 +1,8 @@
 package io.crashpoint.campaign;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crashpoint.report.Tracking;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Signatures;
@@ -14,8 +17,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class HistoryFileTest {
   /** The fields of release 0.4.0 that a history uses. */
@@ -37,20 +38,34 @@ class HistoryFileTest {
     Files.writeString(directory.resolve("summary.json"), SUMMARY);
     History converted = readTracking().history();
     String id = Signatures.computeId("unsynced-write of node-NODE/log");
-    assertThat(converted.indexFindings().get(id).formatRate(converted.getLastNight())).isEqualTo("25%");
+    assertThat(converted.indexFindings().get(id).formatRate(converted.getLastNight()))
+        .isEqualTo("25%");
 
-    FindingFacts facts = new FindingFacts("b", "s", "t", "data-loss", List.of("p"), List.of("a=1"), "owner", "ticket");
-    History history = converted.addNight(new NightFindings("2027-01-02", "build", 9, List.of(new NightFindings.Occurrence(facts, "b", 3)), List.of(id)));
+    FindingFacts facts =
+        new FindingFacts(
+            "b", "s", "t", "data-loss", List.of("p"), List.of("a=1"), "owner", "ticket");
+    History history =
+        converted.addNight(
+            new NightFindings(
+                "2027-01-02",
+                "build",
+                9,
+                List.of(new NightFindings.Occurrence(facts, "b", 3)),
+                List.of(id)));
     List<Tracking.FixedFile> files = List.of(new Tracking.FixedFile(id, "steps: []\n"));
-    Files.writeString(directory.resolve(HistoryFile.NAME), HistoryFile.formatHistory(history, files));
+    Files.writeString(
+        directory.resolve(HistoryFile.NAME), HistoryFile.formatHistory(history, files));
 
     assertThat(readTracking()).isEqualTo(new Tracking(history, files, List.of()));
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"", "{\"version\": 1, \"nights\": [", "{\"version\": 1}", "{\"version\": 2}"})
+  @ValueSource(
+      strings = {"", "{\"version\": 1, \"nights\": [", "{\"version\": 1}", "{\"version\": 2}"})
   void refusesADamagedHistory(String text) throws IOException {
     Files.writeString(directory.resolve(HistoryFile.NAME), text);
-    assertThatThrownBy(this::readTracking).isInstanceOf(ConfigException.class).hasMessageContaining(HistoryFile.NAME);
+    assertThatThrownBy(this::readTracking)
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(HistoryFile.NAME);
   }
 }

@@ -46,7 +46,8 @@ public record CampaignReport(
     Instant time,
     @Nullable UncoveredSites uncoveredSites,
     CheckCoverage checkCoverage,
-    @Nullable GateReport gate, Tracking tracking) {
+    @Nullable GateReport gate,
+    Tracking tracking) {
   /** Accompanies every report with a muted finding. */
   private static final String MUTE_WARNING =
       "Muted runs count as violated, and another bug can share a muted signature. Only a build with the fix can pass.";
@@ -137,7 +138,9 @@ public record CampaignReport(
         usage,
         time,
         uncoveredSites,
-        checkCoverage, gate, tracking);
+        checkCoverage,
+        gate,
+        tracking);
   }
 
   public List<ReportedGroup> listGroups() {

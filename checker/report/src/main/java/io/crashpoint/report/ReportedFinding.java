@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A finding that a fresh JVM replayed.
  *
- * @param changedSettings the library settings of its run that are not at their default, as NAME=VALUE
+ * @param changedSettings the library settings of its run that are not at their default, as
+ *     NAME=VALUE
  * @param suspectedLocations the most likely first
  * @param file the self-contained file that replays it
  * @param seedConfig the file that the finding's seed needs as --config; null for the default
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param shrinkCpuSeconds the CPU time of the thread that shrank it and ranked its locations
  */
 public record ReportedFinding(
-    Finding finding, List<String> changedSettings, List<CodeLocation> suspectedLocations,
+    Finding finding,
+    List<String> changedSettings,
+    List<CodeLocation> suspectedLocations,
     RenderedEvidence evidence,
     Path file,
     String fileText,
@@ -47,7 +50,10 @@ public record ReportedFinding(
 
   ReportedFinding withCommands(ReplayCommands commands) {
     return new ReportedFinding(
-        finding, changedSettings, suspectedLocations, evidence,
+        finding,
+        changedSettings,
+        suspectedLocations,
+        evidence,
         file,
         fileText,
         seedConfig,

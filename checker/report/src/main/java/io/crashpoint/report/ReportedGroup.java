@@ -1,9 +1,7 @@
 package io.crashpoint.report;
 
-import io.crashpoint.scenario.config.KnownBug;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import io.crashpoint.model.Severity;
+import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.triage.grouping.Grouper;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The findings that probably have one bug. At least one of the lists has an element.
@@ -22,7 +22,10 @@ import java.util.stream.Collectors;
  * @param givenTitle that of the {@link KnownBug} that has made this group; else empty
  */
 public record ReportedGroup(
-    FindingStatus status, List<ReportedFinding> findings, List<EarlierFinding> absentFindings, String givenTitle) {
+    FindingStatus status,
+    List<ReportedFinding> findings,
+    List<EarlierFinding> absentFindings,
+    String givenTitle) {
   /**
    * Returns the groups of {@code report}: those with findings, most severe first, and then the
    * others.
@@ -34,8 +37,7 @@ public record ReportedGroup(
                 Collectors.groupingBy(
                     EarlierFinding::group, LinkedHashMap::new, Collectors.toList()));
     List<ReportedGroup> groups = new ArrayList<>();
-    for (List<ReportedFinding> findings :
-        partitionFindings(report)) {
+    for (List<ReportedFinding> findings : partitionFindings(report)) {
       List<EarlierFinding> earlier =
           findings.stream().flatMap(finding -> report.findEarlier(finding).stream()).toList();
       List<EarlierFinding> absent = new ArrayList<>();
@@ -43,7 +45,12 @@ public record ReportedGroup(
           finding ->
               absent.addAll(
                   Objects.requireNonNullElse(absentByGroup.remove(finding.group()), List.of())));
-      groups.add(new ReportedGroup(computeStatus(report, findings), findings, absent, findGivenTitle(report, findings.get(0))));
+      groups.add(
+          new ReportedGroup(
+              computeStatus(report, findings),
+              findings,
+              absent,
+              findGivenTitle(report, findings.get(0))));
     }
     // A gate's reader needs what the change has introduced before any old bug.
     groups.sort(
@@ -57,7 +64,9 @@ public record ReportedGroup(
                 groups.add(
                     new ReportedGroup(
                         Collections.min(absent.stream().map(EarlierFinding::status).toList()),
-                        List.of(), absent, "")));
+                        List.of(),
+                        absent,
+                        "")));
     return groups;
   }
 
@@ -65,9 +74,15 @@ public record ReportedGroup(
     Map<String, List<ReportedFinding>> findingsByTitle =
         report.findings().stream()
             .sorted(Comparator.comparingLong(ReportedFinding::getRunCount).reversed())
-            .collect(Collectors.groupingBy(finding -> findGivenTitle(report, finding), TreeMap::new, Collectors.toList()));
-    List<ReportedFinding> untitled = Objects.requireNonNullElse(findingsByTitle.remove(""), List.of());
-    return Stream.concat(findingsByTitle.values().stream(), Grouper.groupFindings(untitled, ReportedFinding::getGroupingFeatures).stream()).toList();
+            .collect(
+                Collectors.groupingBy(
+                    finding -> findGivenTitle(report, finding), TreeMap::new, Collectors.toList()));
+    List<ReportedFinding> untitled =
+        Objects.requireNonNullElse(findingsByTitle.remove(""), List.of());
+    return Stream.concat(
+            findingsByTitle.values().stream(),
+            Grouper.groupFindings(untitled, ReportedFinding::getGroupingFeatures).stream())
+        .toList();
   }
 
   private static String findGivenTitle(CampaignReport report, ReportedFinding finding) {
@@ -85,7 +100,10 @@ public record ReportedGroup(
     return findings.isEmpty() ? absentFindings.get(0).group() : findings.get(0).getId();
   }
 
-  public String getTitle() { if (!givenTitle.isEmpty()) { return givenTitle; }
+  public String getTitle() {
+    if (!givenTitle.isEmpty()) {
+      return givenTitle;
+    }
     return findings.isEmpty()
         ? absentFindings.stream()
             .filter(earlier -> earlier.id().equals(getId()))

@@ -1,7 +1,5 @@
 package io.crashpoint.report;
 
-import io.crashpoint.task.history.FindingFacts;
-import io.crashpoint.task.history.FindingHistory;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -15,6 +13,8 @@ import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
+import io.crashpoint.task.history.FindingFacts;
+import io.crashpoint.task.history.FindingHistory;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
@@ -142,11 +142,11 @@ public final class SummaryWriter {
       group.findings().forEach(finding -> groupIdsByFinding.put(finding.getId(), group.getId()));
     }
     WorkList workList = new WorkList(report);
-for (ReportedFinding finding : report.findings()) {
+    for (ReportedFinding finding : report.findings()) {
       ObjectNode object = findings.addObject();
       writeFinding(object, report, finding);
       object.put("group", groupIdsByFinding.get(finding.getId()));
- writeHistory(object, workList.getHistory(finding));
+      writeHistory(object, workList.getHistory(finding));
     }
     ArrayNode mutes = summary.putArray("mutes");
     for (MuteMatch match : report.listMuteMatches()) {
@@ -175,7 +175,12 @@ for (ReportedFinding finding : report.findings()) {
 
   private static void writeHistory(ObjectNode object, FindingHistory history) {
     FindingFacts facts = history.facts();
-    object.put("first_date", history.first().date()).put("first_build", history.first().build()).put("default_settings", facts.occursWithDefaults()).put("owner", facts.owner()).put("ticket", facts.ticket());
+    object
+        .put("first_date", history.first().date())
+        .put("first_build", history.first().build())
+        .put("default_settings", facts.occursWithDefaults())
+        .put("owner", facts.owner())
+        .put("ticket", facts.ticket());
   }
 
   private static void writeCheckCoverage(ArrayNode array, CheckCoverage coverage) {

@@ -1,10 +1,10 @@
 package io.crashpoint.report;
 
-import io.crashpoint.task.history.History;
 import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.history.FindingFacts;
 import io.crashpoint.task.history.FindingHistory;
+import io.crashpoint.task.history.History;
 import io.crashpoint.task.history.Night;
 import io.crashpoint.task.history.NightFindings;
 import io.crashpoint.triage.finding.FindingGroup;
@@ -33,7 +33,8 @@ public final class WorkList {
   public WorkList(CampaignReport report) {
     this.report = report;
     Set<EarlierFinding> carried = Set.copyOf(report.listCarriedFindings());
-    fixedFindings = report.listAbsentFindings().stream().filter(earlier -> !carried.contains(earlier)).toList();
+    fixedFindings =
+        report.listAbsentFindings().stream().filter(earlier -> !carried.contains(earlier)).toList();
     Map<String, FindingGroup> searchedById = new HashMap<>();
     report.totals().getFindingGroups().forEach(group -> searchedById.put(group.id(), group));
     night =
@@ -41,14 +42,18 @@ public final class WorkList {
             report.getDate().toString(),
             report.campaign().buildId(),
             report.totals().getCompletedCount(),
-            report.findings().stream().map(finding -> createOccurrence(report, finding, searchedById.get(finding.getId()))).toList(),
+            report.findings().stream()
+                .map(
+                    finding -> createOccurrence(report, finding, searchedById.get(finding.getId())))
+                .toList(),
             fixedFindings.stream().map(EarlierFinding::id).toList());
     history = report.tracking().history().addNight(night);
     historiesById = history.indexFindings();
   }
 
   /** {@code searched} is null unless the campaign's own search has shown {@code finding}. */
-  private static NightFindings.Occurrence createOccurrence(CampaignReport report, ReportedFinding finding, @Nullable FindingGroup searched) {
+  private static NightFindings.Occurrence createOccurrence(
+      CampaignReport report, ReportedFinding finding, @Nullable FindingGroup searched) {
     Optional<KnownBug> bug = report.tracking().findBug(finding);
     return new NightFindings.Occurrence(
         new FindingFacts(
@@ -82,14 +87,18 @@ public final class WorkList {
     }
     FindingFacts facts = createOccurrence(report, finding, null).facts();
     Night last = history.getLastNight();
-    return new FindingHistory(facts, last, last, null, new TreeMap<>(Map.of(last.number(), finding.getRunCount())));
+    return new FindingHistory(
+        facts, last, last, null, new TreeMap<>(Map.of(last.number(), finding.getRunCount())));
   }
 
   /** Returns the files that the next campaign's {@link Tracking} has. */
   public List<Tracking.FixedFile> listFixedFiles() {
     Stream<Tracking.FixedFile> added =
         fixedFindings.stream()
-            .flatMap(earlier -> Stream.ofNullable(earlier.baselineText()).map(text -> new Tracking.FixedFile(earlier.id(), text)));
+            .flatMap(
+                earlier ->
+                    Stream.ofNullable(earlier.baselineText())
+                        .map(text -> new Tracking.FixedFile(earlier.id(), text)));
     Set<String> ids = new HashSet<>();
     report.findings().forEach(finding -> ids.add(finding.getId()));
     return Stream.concat(added, report.tracking().fixedFiles().stream())

@@ -1,8 +1,5 @@
 package io.crashpoint.report;
 
-import io.crashpoint.scenario.config.KnownBug;
-import io.crashpoint.task.history.History;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.Campaign;
@@ -19,7 +16,9 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.report.xml.JUnitWriter;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.KnownBug;
 import io.crashpoint.scenario.config.Signatures;
+import io.crashpoint.task.history.History;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
@@ -36,6 +35,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -117,13 +117,19 @@ class VerdictPropertyTest {
   @Test
   void onlyAKnownBugWithATitleMergesAndSplitsGroups() {
     List<String> patterns = SIGNATURES.subList(1, 3);
-    assertThat(listGroups(new KnownBug("", "owner", "", patterns))).containsExactlyInAnyOrder(Set.copyOf(SIGNATURES.subList(0, 2)), Set.of(SIGNATURES.get(2)));
-    assertThat(listGroups(new KnownBug("title", "", "", patterns))).containsExactlyInAnyOrder(Set.of(SIGNATURES.get(0)), Set.copyOf(patterns));
+    assertThat(listGroups(new KnownBug("", "owner", "", patterns)))
+        .containsExactlyInAnyOrder(Set.copyOf(SIGNATURES.subList(0, 2)), Set.of(SIGNATURES.get(2)));
+    assertThat(listGroups(new KnownBug("title", "", "", patterns)))
+        .containsExactlyInAnyOrder(Set.of(SIGNATURES.get(0)), Set.copyOf(patterns));
   }
 
   private static List<Set<String>> listGroups(KnownBug bug) {
     return createReport("", SIGNATURES, SIGNATURES, null, null, bug).listGroups().stream()
-        .map(group -> group.findings().stream().map(ReportedFinding::getSignature).collect(Collectors.toSet()))
+        .map(
+            group ->
+                group.findings().stream()
+                    .map(ReportedFinding::getSignature)
+                    .collect(Collectors.toSet()))
         .toList();
   }
 
@@ -264,7 +270,8 @@ class VerdictPropertyTest {
       List<String> violated,
       List<String> confirmed,
       @Nullable List<EarlierFinding> baseline,
-      @Nullable GateReport gate, KnownBug... bugs) {
+      @Nullable GateReport gate,
+      KnownBug... bugs) {
     CampaignConfig config = ConfigReader.parse("test", "runs: 4\n" + mutes);
     CampaignTotals totals =
         new SearchTaskRunner(
@@ -282,7 +289,9 @@ class VerdictPropertyTest {
         new Usage(0, 0, 0, 0),
         TIME,
         null,
-        new CheckCoverage(List.of()), gate, new Tracking(History.EMPTY, List.of(), List.of(bugs)));
+        new CheckCoverage(List.of()),
+        gate,
+        new Tracking(History.EMPTY, List.of(), List.of(bugs)));
   }
 
   private static RunResult createResult(RunTask run, List<String> violated) {
@@ -337,6 +346,7 @@ class VerdictPropertyTest {
             VIOLATION,
             0,
             0);
-    return new ReportedFinding(finding, List.of(), List.of(), null, Path.of("finding.yaml"), "", null, "", 0);
+    return new ReportedFinding(
+        finding, List.of(), List.of(), null, Path.of("finding.yaml"), "", null, "", 0);
   }
 }

@@ -25,12 +25,17 @@ public final class HistoryTable {
   }
 
   /** Adds the campaign {@code campaignId}. A series starts with its first finding. */
-  static void addNight(Transaction transaction, String campaignId, NightFindings night) throws SQLException {
+  static void addNight(Transaction transaction, String campaignId, NightFindings night)
+      throws SQLException {
     Map<String, String> labels =
         transaction
-            .queryFirst("SELECT labels FROM campaign WHERE id = ?", row -> Codec.decodeValue(row.getBytes(1), CampaignTable.StringMap.class).values(), campaignId)
+            .queryFirst(
+                "SELECT labels FROM campaign WHERE id = ?",
+                row -> Codec.decodeValue(row.getBytes(1), CampaignTable.StringMap.class).values(),
+                campaignId)
             .orElseThrow();
-    String series = labels.getOrDefault("target", "") + ", " + labels.getOrDefault("configuration", "");
+    String series =
+        labels.getOrDefault("target", "") + ", " + labels.getOrDefault("configuration", "");
     History history = findHistory(transaction, series).orElse(History.EMPTY).addNight(night);
     if (history.findings().isEmpty()) {
       return;
@@ -39,21 +44,31 @@ public final class HistoryTable {
     transaction.executeUpdate(
         "DELETE FROM finding_history WHERE series NOT IN (SELECT series FROM finding_history ORDER BY updated_at DESC, series LIMIT ?)",
         MAX_SERIES_COUNT - 1);
-    transaction.executeUpdate("INSERT INTO finding_history VALUES (?, ?, ?)", series, transaction.getTimeMillis(), Codec.encodeValue(history));
+    transaction.executeUpdate(
+        "INSERT INTO finding_history VALUES (?, ?, ?)",
+        series,
+        transaction.getTimeMillis(),
+        Codec.encodeValue(history));
   }
 
   /** Returns the name of each series, the one with the latest campaign first. */
   public List<String> listSeries() {
     return database.runTransaction(
-        transaction -> transaction.queryRows("SELECT series FROM finding_history ORDER BY updated_at DESC, series", row -> row.getString(1)));
+        transaction ->
+            transaction.queryRows(
+                "SELECT series FROM finding_history ORDER BY updated_at DESC, series",
+                row -> row.getString(1)));
   }
 
   public Optional<History> findHistory(String series) {
     return database.runTransaction(transaction -> findHistory(transaction, series));
   }
 
-  private static Optional<History> findHistory(Transaction transaction, String series) throws SQLException {
+  private static Optional<History> findHistory(Transaction transaction, String series)
+      throws SQLException {
     return transaction.queryFirst(
-        "SELECT content FROM finding_history WHERE series = ?", row -> Codec.decodeValue(row.getBytes(1), History.class), series);
+        "SELECT content FROM finding_history WHERE series = ?",
+        row -> Codec.decodeValue(row.getBytes(1), History.class),
+        series);
   }
 }

@@ -9,7 +9,11 @@ import java.nio.file.Path;
  * repeats one whose outcome is unknown.
  */
 public record Ledger(
-    Database database, CampaignTable campaigns, TaskTable tasks, ArtifactTable artifacts, HistoryTable histories)
+    Database database,
+    CampaignTable campaigns,
+    TaskTable tasks,
+    ArtifactTable artifacts,
+    HistoryTable histories)
     implements AutoCloseable {
   /**
    * Opens and migrates the database at {@code url}.
@@ -29,7 +33,8 @@ public record Ledger(
         database,
         new CampaignTable(throttled),
         new TaskTable(throttled),
-        new ArtifactTable(throttled), new HistoryTable(throttled));
+        new ArtifactTable(throttled),
+        new HistoryTable(throttled));
   }
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */

@@ -230,7 +230,9 @@ final class RunningCampaign {
     }
     if (outcome != null) {
       stopCampaign(CampaignState.FINISHED, "");
- if (outcome.night() != null) { HistoryTable.addNight(transaction, id, outcome.night()); }
+      if (outcome.night() != null) {
+        HistoryTable.addNight(transaction, id, outcome.night());
+      }
     } else {
       queueTasks(result.tasks());
     }

@@ -1,11 +1,11 @@
 package io.crashpoint.task;
 
 import io.crashpoint.task.history.NightFindings;
-import org.jspecify.annotations.Nullable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a campaign ended.
@@ -22,7 +22,8 @@ public record CampaignOutcome(
     String headline,
     List<String> failedChecks,
     SortedMap<String, String> files,
-    Map<String, Comparison> comparisons, @Nullable NightFindings night) {
+    Map<String, Comparison> comparisons,
+    @Nullable NightFindings night) {
   /**
    * A finding, compared with the baseline.
    *
@@ -39,4 +40,6 @@ public record CampaignOutcome(
   /** Creates the outcome of a campaign without a baseline, which adds to no history. */
   public CampaignOutcome(
       String verdict, String headline, List<String> failedChecks, SortedMap<String, String> files) {
-    this(verdict, headline, failedChecks, files, Map.of(), null); } }
+    this(verdict, headline, failedChecks, files, Map.of(), null);
+  }
+}

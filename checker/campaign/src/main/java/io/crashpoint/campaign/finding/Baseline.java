@@ -1,7 +1,7 @@
 package io.crashpoint.campaign.finding;
 
-import io.crashpoint.report.Tracking;
 import io.crashpoint.campaign.corpus.ChangedCode;
+import io.crashpoint.report.Tracking;
 import io.crashpoint.sandbox.TargetBundle;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +43,16 @@ public record Baseline(List<FindingFile> findings, SortedSet<String> changedMeth
   }
 
   public Baseline withFixedFindings(List<Tracking.FixedFile> fixedFiles) {
-    Stream<FindingFile> fixed = fixedFiles.stream().map(file -> new FindingFile("the fixed finding " + file.id(), file.id(), file.id(), file.text(), /* saved= */ false));
+    Stream<FindingFile> fixed =
+        fixedFiles.stream()
+            .map(
+                file ->
+                    new FindingFile(
+                        "the fixed finding " + file.id(),
+                        file.id(),
+                        file.id(),
+                        file.text(),
+                        /* saved= */ false));
     return new Baseline(Stream.concat(findings.stream(), fixed).toList(), changedMethods);
   }
 

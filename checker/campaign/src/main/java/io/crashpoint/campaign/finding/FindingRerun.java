@@ -36,9 +36,9 @@ public final class FindingRerun {
   private static final int NEIGHBOUR_DISTANCE = 8;
 
   /** Starts the name of the profile of a rerun's findings. */
- public static final String PROFILE_PREFIX = "rerun of ";
+  public static final String PROFILE_PREFIX = "rerun of ";
 
- private static final int MAX_VARIANT_COUNT = 100;
+  private static final int MAX_VARIANT_COUNT = 100;
 
   /**
    * The outcome of a rerun, as plain values.

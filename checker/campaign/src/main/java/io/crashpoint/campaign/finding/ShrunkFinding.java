@@ -1,9 +1,5 @@
 package io.crashpoint.campaign.finding;
 
-import io.crashpoint.scenario.step.Step;
-import java.util.stream.Stream;
-import io.crashpoint.scenario.step.Scenario;
-import java.util.Map;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -24,6 +20,8 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
@@ -38,10 +36,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * A finding that is shrunk and located, as plain values. Each method runs on the calling thread or
@@ -211,12 +211,9 @@ public record ShrunkFinding(
     Path file = findingsDirectory.resolve(group.id() + ".yaml");
     Scenario scenario = build.createScenario(ConfigReader.parse(cause.id(), fileText));
     return new ReportedFinding(
-        new Finding(
-            group,
-            cause,
-            seed, scenario,
-            evidence.violation(),
-            traceDigest, faultCount), listChangedSettings(build, scenario), suspectedLocations,
+        new Finding(group, cause, seed, scenario, evidence.violation(), traceDigest, faultCount),
+        listChangedSettings(build, scenario),
+        suspectedLocations,
         evidence,
         file,
         fileText,
@@ -229,10 +226,20 @@ public record ShrunkFinding(
   private static List<String> listChangedSettings(Build build, Scenario scenario) {
     Map<String, List<String>> choicesByName = build.target().getTarget().getSettingChoices();
     Stream<Map.Entry<String, String>> reconfigured =
-        scenario.steps().stream().flatMap(step -> step instanceof Step.Reconfigure change ? Stream.of(Map.entry(change.setting(), change.value())) : Stream.empty());
+        scenario.steps().stream()
+            .flatMap(
+                step ->
+                    step instanceof Step.Reconfigure change
+                        ? Stream.of(Map.entry(change.setting(), change.value()))
+                        : Stream.empty());
     return Stream.concat(scenario.library().entrySet().stream(), reconfigured)
-        .filter(setting -> choicesByName.getOrDefault(setting.getKey(), List.of()).indexOf(setting.getValue()) != 0)
-        .map(setting -> setting.getKey() + "=" + setting.getValue()).distinct().toList();
+        .filter(
+            setting ->
+                choicesByName.getOrDefault(setting.getKey(), List.of()).indexOf(setting.getValue())
+                    != 0)
+        .map(setting -> setting.getKey() + "=" + setting.getValue())
+        .distinct()
+        .toList();
   }
 
   /**

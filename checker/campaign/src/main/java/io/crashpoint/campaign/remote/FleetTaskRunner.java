@@ -1,6 +1,5 @@
 package io.crashpoint.campaign.remote;
 
-import io.crashpoint.report.WorkList;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.ReportFiles;
@@ -20,6 +19,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.FindingStatus;
 import io.crashpoint.report.Usage;
+import io.crashpoint.report.WorkList;
 import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.report.terminal.TerminalReport;
 import io.crashpoint.scenario.setting.ValueType;
@@ -263,7 +263,8 @@ public final class FleetTaskRunner implements TaskRunner {
             .map(check -> check.name() + ": " + check.detail())
             .toList(),
         files,
-        compareFindings(report), report.gate() == null ? new WorkList(report).getNight() : null);
+        compareFindings(report),
+        report.gate() == null ? new WorkList(report).getNight() : null);
   }
 
   private static Map<String, CampaignOutcome.Comparison> compareFindings(CampaignReport report) {

@@ -127,7 +127,9 @@ public final class StateReports {
         usage.get(),
         Instant.ofEpochMilli(inputs.startTimeMillis()),
         uncoveredSites,
-        checkCoverage, gateReport, inputs.tracking());
+        checkCoverage,
+        gateReport,
+        inputs.tracking());
   }
 
   private static List<EarlierFinding> collectReruns(
@@ -168,7 +170,9 @@ public final class StateReports {
               : rerun);
     }
     // A gate reports a finding that an earlier change has fixed only if it is back.
-    inputs.tracking().fixedFiles().stream().filter(file -> inputs.gate() != null && !observedById.containsKey(file.id())).forEach(file -> carried.removeIf(earlier -> earlier.id().equals(file.id())));
+    inputs.tracking().fixedFiles().stream()
+        .filter(file -> inputs.gate() != null && !observedById.containsKey(file.id()))
+        .forEach(file -> carried.removeIf(earlier -> earlier.id().equals(file.id())));
     return EarlierFinding.mergeReruns(carried, List.copyOf(observedById.keySet()));
   }
 

@@ -1,14 +1,14 @@
 package io.crashpoint.report.terminal;
 
-import io.crashpoint.report.ReportedFinding;
-import io.crashpoint.report.WorkList;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.ReportedGroup;
+import io.crashpoint.report.WorkList;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.config.Strategy;
@@ -158,7 +158,8 @@ public final class TerminalReport {
     return String.join("\n", lines) + "\n";
   }
 
-  private static List<String> formatGroupLines(CampaignReport report) { WorkList workList = new WorkList(report);
+  private static List<String> formatGroupLines(CampaignReport report) {
+    WorkList workList = new WorkList(report);
     List<String> lines = new ArrayList<>();
     for (ReportedGroup group : report.listGroups()) {
       lines.add(
@@ -172,7 +173,11 @@ public final class TerminalReport {
             .filter(finding -> !report.isMuted(finding))
             .forEach(finding -> lines.add(formatLine("", "not muted: " + finding.getSignature())));
       }
-      group.findings().forEach(finding -> lines.add(formatLine("", describeFinding(report, workList, group, finding))));
+      group
+          .findings()
+          .forEach(
+              finding ->
+                  lines.add(formatLine("", describeFinding(report, workList, group, finding))));
       for (EarlierFinding earlier : group.absentFindings()) {
         lines.add(
             formatLine(
@@ -183,12 +188,15 @@ public final class TerminalReport {
   }
 
   /** The line of {@code group} already has the title of its first finding. */
-  private static String describeFinding(CampaignReport report, WorkList workList, ReportedGroup group, ReportedFinding finding) {
+  private static String describeFinding(
+      CampaignReport report, WorkList workList, ReportedGroup group, ReportedFinding finding) {
     String title = finding.finding().cause().title();
     return "[%s%s] %s(%s)"
         .formatted(
             ValueType.formatName(finding.getRule().getSeverity()),
-            report.getStatus(finding) == group.status() ? "" : ", " + report.getStatus(finding).getLabel(),
+            report.getStatus(finding) == group.status()
+                ? ""
+                : ", " + report.getStatus(finding).getLabel(),
             title.equals(group.getTitle()) ? "" : title + " ",
             workList.describeFinding(finding));
   }

@@ -48,10 +48,13 @@ public final class ConfigReader {
   public static CampaignConfig read(Path file) {
     if (Files.isDirectory(file)) {
       throw new ConfigException(
-          file + ": expected a YAML file, but found a directory; pass a bundle with --target"); }
- return parse(file.toString(), readText(file)); }
+          file + ": expected a YAML file, but found a directory; pass a bundle with --target");
+    }
+    return parse(file.toString(), readText(file));
+  }
 
- static String readText(Path file) { try {
+  static String readText(Path file) {
+    try {
       if (Files.size(file) > MAX_FILE_BYTES) {
         throw new ConfigException(
             file + ": the file is larger than the limit of " + MAX_FILE_BYTES + " bytes");

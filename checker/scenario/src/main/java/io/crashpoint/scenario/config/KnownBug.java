@@ -22,7 +22,8 @@ public record KnownBug(String title, String owner, String ticket, List<String> p
 
   public boolean matchesFinding(String id, String signature) {
     return patterns.stream()
-        .anyMatch(pattern -> pattern.equalsIgnoreCase(id) || Mute.matchesPattern(pattern, signature));
+        .anyMatch(
+            pattern -> pattern.equalsIgnoreCase(id) || Mute.matchesPattern(pattern, signature));
   }
 
   /** Throws {@link ConfigException} with the line if {@code file} is invalid. */
@@ -60,7 +61,8 @@ public record KnownBug(String title, String owner, String ticket, List<String> p
     if (patterns.isEmpty()) {
       throw element.createError("expected the key findings, with at least one id or signature");
     }
-    return new KnownBug(readText(fields, "title"), readText(fields, "owner"), readText(fields, "ticket"), patterns);
+    return new KnownBug(
+        readText(fields, "title"), readText(fields, "owner"), readText(fields, "ticket"), patterns);
   }
 
   private static List<YamlValue> listElements(Map<String, YamlValue> fields, String key) {

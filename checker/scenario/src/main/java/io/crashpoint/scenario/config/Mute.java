@@ -26,9 +26,11 @@ public record Mute(Key key, String value, String reason, LocalDate until) {
   }
 
   private boolean matchesExactly(String id, String signature) {
-    return key == Key.ID ? value.equals(id) : matchesPattern(value, signature); }
+    return key == Key.ID ? value.equals(id) : matchesPattern(value, signature);
+  }
 
- static boolean matchesPattern(String pattern, String signature) { String[] parts = pattern.split("\\*", -1);
+  static boolean matchesPattern(String pattern, String signature) {
+    String[] parts = pattern.split("\\*", -1);
     if (parts.length == 1 || !signature.startsWith(parts[0])) {
       return pattern.equals(signature);
     }

@@ -27,7 +27,8 @@ public record Policy(
     int repeatedRunCount,
     List<Mute> mutes,
     List<String> includes,
-    List<String> savedFindings, @Nullable String bugsFile) {
+    List<String> savedFindings,
+    @Nullable String bugsFile) {
   /**
    * A number of runs: {@code runCount}, plus {@code partsPerMillion} of the campaign rounded down.
    */

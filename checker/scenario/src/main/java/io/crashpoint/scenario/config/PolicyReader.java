@@ -6,7 +6,6 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +29,8 @@ final class PolicyReader {
           "require.repeated_runs",
           "muted",
           "include",
-          "saved_findings", "bugs");
+          "saved_findings",
+          "bugs");
   static final List<String> MUTE_KEYS = List.of("id", "signature", "reason", "until");
   private static final ValueType<Long> RUN_COUNT =
       ValueType.createInteger(0, CampaignConfig.OPEN_END_RUN_COUNT);
@@ -48,7 +48,7 @@ final class PolicyReader {
   private final Map<String, Mute> mutes = new LinkedHashMap<>();
   private List<String> includes = List.of();
   private List<String> savedFindings = List.of();
- private @Nullable String bugsFile;
+  private @Nullable String bugsFile;
 
   /** Reads {@code entry}, whose key is one of {@link #KEYS}. */
   void readEntry(YamlValue entry) {
@@ -62,7 +62,7 @@ final class PolicyReader {
           repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
       case "muted" -> entry.getElements().forEach(this::readMute);
       case "bugs" -> bugsFile = entry.getNonEmptyText();
-case "include" ->
+      case "include" ->
           includes = entry.getElements().stream().map(YamlValue::getNonEmptyText).toList();
       case "saved_findings" ->
           savedFindings = entry.getElements().stream().map(YamlValue::getNonEmptyText).toList();
@@ -79,7 +79,9 @@ case "include" ->
         fullSizeRuns,
         repeatedRunCount,
         List.copyOf(mutes.values()),
-        includes, savedFindings, bugsFile);
+        includes,
+        savedFindings,
+        bugsFile);
   }
 
   private static void readSituations(YamlValue entry, Map<Situation, Policy.Minimum> minimums) {

@@ -1,8 +1,8 @@
 package io.crashpoint.scenario.config;
 
-import java.util.HashMap;
 import io.crashpoint.scenario.setting.ValueType;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,8 @@
 package io.crashpoint.scenario.config;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -8,8 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class KnownBugTest {
   @TempDir Path directory;
@@ -20,7 +21,10 @@ class KnownBugTest {
 
   @Test
   void readsAFileAsAnEditorSavesIt() throws IOException {
-    KnownBug bug = readBugs("\ufeffBugs:\r\n\r\n- Owner: storage\r\n  findings: [Double-Vote-1A, 'no-progress: *']\r\n").get(0);
+    KnownBug bug =
+        readBugs(
+                "\ufeffBugs:\r\n\r\n- Owner: storage\r\n  findings: [Double-Vote-1A, 'no-progress: *']\r\n")
+            .get(0);
 
     assertThat(bug.owner()).isEqualTo("storage");
     assertThat(bug.matchesFinding("double-vote-1a", "double-vote")).isTrue();
@@ -40,6 +44,8 @@ class KnownBugTest {
         "version: 2 | reads version 1"
       })
   void refusesAnInvalidFile(String text, String message) {
-    assertThatThrownBy(() -> readBugs(text)).hasMessageContaining("bugs.yaml:1").hasMessageContaining(message);
+    assertThatThrownBy(() -> readBugs(text))
+        .hasMessageContaining("bugs.yaml:1")
+        .hasMessageContaining(message);
   }
 }

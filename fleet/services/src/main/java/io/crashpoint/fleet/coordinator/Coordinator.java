@@ -167,7 +167,7 @@ public final class Coordinator implements AutoCloseable {
     PageRoutes pages = new PageRoutes(ledger);
     addReadRoute(config, "/", requirePassword(pages::sendCampaignList));
     addReadRoute(config, "/findings", requirePassword(pages::sendFindings));
-addReadRoute(config, "/campaigns/{id}", requirePassword(pages::sendCampaign));
+    addReadRoute(config, "/campaigns/{id}", requirePassword(pages::sendCampaign));
     addReadRoute(
         config,
         "/campaigns/{id}/report",

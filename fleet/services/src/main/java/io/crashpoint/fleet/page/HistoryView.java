@@ -16,8 +16,16 @@ import java.util.stream.Stream;
  * @param state one of {@link #STATES}
  * @param defaultsOnly whether a finding must occur with the library's default settings
  */
-public record HistoryView(List<String> allSeries, String series, History history, String text, String severity, String state, boolean defaultsOnly) {
-  public static final List<String> SEVERITIES = List.of("data-loss", "inconsistency", "unsafe-protocol", "unavailability");
+public record HistoryView(
+    List<String> allSeries,
+    String series,
+    History history,
+    String text,
+    String severity,
+    String state,
+    boolean defaultsOnly) {
+  public static final List<String> SEVERITIES =
+      List.of("data-loss", "inconsistency", "unsafe-protocol", "unavailability");
   public static final List<String> STATES = List.of("new", "ongoing", "absent", "fixed");
   public static final int MAX_LISTED_COUNT = 500;
 
@@ -27,7 +35,8 @@ public record HistoryView(List<String> allSeries, String series, History history
         .filter(finding -> state.isEmpty() || state.equals(getState(finding)))
         .filter(finding -> matchesFacts(finding.facts()))
         .sorted(
-            Comparator.comparing((FindingHistory finding) -> !finding.last().equals(history.getLastNight()))
+            Comparator.comparing(
+                    (FindingHistory finding) -> !finding.last().equals(history.getLastNight()))
                 .thenComparing(finding -> SEVERITIES.indexOf(finding.facts().severity())))
         .toList();
   }
@@ -36,7 +45,10 @@ public record HistoryView(List<String> allSeries, String series, History history
     String part = text.toLowerCase(Locale.ROOT);
     return (severity.isEmpty() || severity.equals(facts.severity()))
         && (!defaultsOnly || facts.occursWithDefaults())
-        && Stream.concat(Stream.of(facts.id(), facts.signature(), facts.title(), facts.owner(), facts.ticket()), facts.profiles().stream())
+        && Stream.concat(
+                Stream.of(
+                    facts.id(), facts.signature(), facts.title(), facts.owner(), facts.ticket()),
+                facts.profiles().stream())
             .anyMatch(field -> field.toLowerCase(Locale.ROOT).contains(part));
   }
 

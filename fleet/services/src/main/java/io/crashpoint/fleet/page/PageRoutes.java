@@ -1,6 +1,5 @@
 package io.crashpoint.fleet.page;
 
-import io.crashpoint.task.history.History;
 import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
@@ -9,6 +8,7 @@ import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
 import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.task.history.History;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
 import java.util.List;
@@ -76,11 +76,18 @@ public final class PageRoutes {
         () -> {
           List<String> allSeries = ledger.histories().listSeries();
           String requested = getParameter(context, "series");
-          String series = requested.isEmpty() && !allSeries.isEmpty() ? allSeries.get(0) : requested;
+          String series =
+              requested.isEmpty() && !allSeries.isEmpty() ? allSeries.get(0) : requested;
           return Map.of(
               "view",
-              new HistoryView(allSeries, series, ledger.histories().findHistory(series).orElse(History.EMPTY),
-                  getParameter(context, "text").strip(), getParameter(context, "severity"), getParameter(context, "state"), !getParameter(context, "defaults").isEmpty()));
+              new HistoryView(
+                  allSeries,
+                  series,
+                  ledger.histories().findHistory(series).orElse(History.EMPTY),
+                  getParameter(context, "text").strip(),
+                  getParameter(context, "severity"),
+                  getParameter(context, "state"),
+                  !getParameter(context, "defaults").isEmpty()));
         });
   }
 

@@ -51,7 +51,8 @@ final class SlowLedgerTest {
                     new GatedDatabase(ledger.database(), permits),
                     ledger.campaigns(),
                     ledger.tasks(),
-                    ledger.artifacts(), ledger.histories()),
+                    ledger.artifacts(),
+                    ledger.histories()),
                 "checker",
                 Duration.ofDays(1))) {
       CoordinatorClient client =

@@ -26,7 +26,8 @@ public record FindingFacts(
 
   /** Returns these facts with all profiles, and with the fewer settings. */
   public FindingFacts mergeEarlier(FindingFacts earlier) {
-    boolean simpler = earlier.settings != null && (settings == null || earlier.settings.size() < settings.size());
+    boolean simpler =
+        earlier.settings != null && (settings == null || earlier.settings.size() < settings.size());
     return new FindingFacts(
         id,
         signature,

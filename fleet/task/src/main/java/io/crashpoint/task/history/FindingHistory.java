@@ -1,9 +1,9 @@
 package io.crashpoint.task.history;
 
-import java.util.SortedMap;
-import org.jspecify.annotations.Nullable;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nights of one finding.
@@ -11,7 +11,12 @@ import java.math.MathContext;
  * @param fixed the night after {@code last} that showed its fix, or null
  * @param runCounts by {@link Night#number}, for those of {@link History#nights} that showed it
  */
-public record FindingHistory(FindingFacts facts, Night first, Night last, @Nullable Night fixed, SortedMap<Long, Long> runCounts) {
+public record FindingHistory(
+    FindingFacts facts,
+    Night first,
+    Night last,
+    @Nullable Night fixed,
+    SortedMap<Long, Long> runCounts) {
   private static final MathContext RATE_PRECISION = new MathContext(2);
 
   /** Returns the share of the runs of {@code night} that showed the finding, for a table cell. */

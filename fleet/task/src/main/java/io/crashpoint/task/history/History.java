@@ -34,7 +34,8 @@ public record History(List<Night> nights, List<FindingHistory> findings) {
     Set<String> replacedIds = new HashSet<>();
     for (NightFindings.Occurrence occurrence : campaign.occurrences()) {
       String id = occurrence.facts().id();
-      FindingHistory earlier = earlierById.getOrDefault(id, earlierById.get(occurrence.earlierId()));
+      FindingHistory earlier =
+          earlierById.getOrDefault(id, earlierById.get(occurrence.earlierId()));
       updatedById.put(id, addOccurrence(earlier, occurrence, night));
       replacedIds.addAll(List.of(id, earlier == null ? id : earlier.facts().id()));
     }
@@ -43,20 +44,32 @@ public record History(List<Night> nights, List<FindingHistory> findings) {
       String id = absent.facts().id();
       if (!replacedIds.contains(id)) {
         Night fixed = absent.fixed() == null && fixedIds.contains(id) ? night : absent.fixed();
-        updatedById.put(id, new FindingHistory(absent.facts(), absent.first(), absent.last(), fixed, copyCounts(absent, night)));
+        updatedById.put(
+            id,
+            new FindingHistory(
+                absent.facts(), absent.first(), absent.last(), fixed, copyCounts(absent, night)));
       }
     }
     return new History(
-        Stream.concat(nights.stream(), Stream.of(night)).filter(kept -> kept.number() > number - MAX_NIGHT_COUNT).toList(),
+        Stream.concat(nights.stream(), Stream.of(night))
+            .filter(kept -> kept.number() > number - MAX_NIGHT_COUNT)
+            .toList(),
         updatedById.values().stream().limit(MAX_FINDING_COUNT).toList());
   }
 
-  private static FindingHistory addOccurrence(@Nullable FindingHistory earlier, NightFindings.Occurrence occurrence, Night night) {
-    SortedMap<Long, Long> runCounts = earlier == null ? new TreeMap<>() : copyCounts(earlier, night);
+  private static FindingHistory addOccurrence(
+      @Nullable FindingHistory earlier, NightFindings.Occurrence occurrence, Night night) {
+    SortedMap<Long, Long> runCounts =
+        earlier == null ? new TreeMap<>() : copyCounts(earlier, night);
     runCounts.put(night.number(), occurrence.runCount());
     return earlier == null
         ? new FindingHistory(occurrence.facts(), night, night, null, runCounts)
-        : new FindingHistory(occurrence.facts().mergeEarlier(earlier.facts()), earlier.first(), night, null, runCounts);
+        : new FindingHistory(
+            occurrence.facts().mergeEarlier(earlier.facts()),
+            earlier.first(),
+            night,
+            null,
+            runCounts);
   }
 
   /** Returns the run counts of the nights that remain once {@code night} is added. */

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param fixedIds the earlier findings that it has shown to be fixed
  */
-public record NightFindings(String date, String build, long runCount, List<Occurrence> occurrences, List<String> fixedIds) {
+public record NightFindings(
+    String date, String build, long runCount, List<Occurrence> occurrences, List<String> fixedIds) {
   /**
    * A finding of the campaign.
    *

@@ -1,22 +1,30 @@
 package io.crashpoint.task.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class HistoryTest {
   private History history = History.EMPTY;
 
-  private static NightFindings.Occurrence createOccurrence(String id, String earlierId, long runCount, String profile, String... settings) {
-    return new NightFindings.Occurrence(new FindingFacts(id, id, id, "data-loss", List.of(profile), List.of(settings), "", ""), earlierId, runCount);
+  private static NightFindings.Occurrence createOccurrence(
+      String id, String earlierId, long runCount, String profile, String... settings) {
+    return new NightFindings.Occurrence(
+        new FindingFacts(id, id, id, "data-loss", List.of(profile), List.of(settings), "", ""),
+        earlierId,
+        runCount);
   }
 
   private void addNight(List<String> fixedIds, NightFindings.Occurrence... occurrences) {
     long number = history.nights().isEmpty() ? 1 : history.getLastNight().number() + 1;
-    history = history.addNight(new NightFindings("date " + number, "build " + number, 3_000, List.of(occurrences), fixedIds));
+    history =
+        history.addNight(
+            new NightFindings(
+                "date " + number, "build " + number, 3_000, List.of(occurrences), fixedIds));
   }
 
   @Test
@@ -26,12 +34,15 @@ class HistoryTest {
     addNight(List.of("a"));
     addNight(List.of());
     assertThat(history.findings().get(0).fixed().build()).isEqualTo("build 3");
-    assertThat(history.nights()).map(history.findings().get(0)::formatRate).containsExactly("–", "0.033%", "fixed", "–");
+    assertThat(history.nights())
+        .map(history.findings().get(0)::formatRate)
+        .containsExactly("–", "0.033%", "fixed", "–");
 
     addNight(List.of(), createOccurrence("a", "a", 0, "large", "cache=off"));
 
     FindingHistory finding = history.findings().get(0);
-    assertThat(List.of(finding.first().build(), finding.last().build())).containsExactly("build 2", "build 5");
+    assertThat(List.of(finding.first().build(), finding.last().build()))
+        .containsExactly("build 2", "build 5");
     assertThat(finding.fixed()).isNull();
     assertThat(finding.formatRate(history.getLastNight())).isEqualTo("rerun");
     assertThat(finding.facts().profiles()).containsExactly("large", "small");
@@ -42,15 +53,22 @@ class HistoryTest {
   void followsARenamedFinding() {
     addNight(List.of(), createOccurrence("old", "old", 1, "small"));
     addNight(List.of(), createOccurrence("new", "old", 1, "small"));
-    assertThat(history.findings()).map(finding -> finding.facts().id() + " " + finding.first().date()).containsExactly("new date 1");
+    assertThat(history.findings())
+        .map(finding -> finding.facts().id() + " " + finding.first().date())
+        .containsExactly("new date 1");
   }
 
   @Test
   void dropsOldRatesAndTheLongestAbsentFindingsButNoFirstDate() {
     for (int night = 0; night < 120; night++) {
       String prefix = night + "-";
-      Stream<NightFindings.Occurrence> rare = IntStream.range(0, 100).mapToObj(index -> createOccurrence(prefix + index, prefix + index, 1, "small"));
-      addNight(List.of(), Stream.concat(rare, Stream.of(createOccurrence("a", "a", 1, "small"))).toArray(NightFindings.Occurrence[]::new));
+      Stream<NightFindings.Occurrence> rare =
+          IntStream.range(0, 100)
+              .mapToObj(index -> createOccurrence(prefix + index, prefix + index, 1, "small"));
+      addNight(
+          List.of(),
+          Stream.concat(rare, Stream.of(createOccurrence("a", "a", 1, "small")))
+              .toArray(NightFindings.Occurrence[]::new));
     }
     assertThat(history.nights()).hasSize(History.MAX_NIGHT_COUNT);
     assertThat(history.findings()).hasSize(History.MAX_FINDING_COUNT);
