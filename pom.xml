@@ -49,6 +49,8 @@
 
   <properties>
     <command.test.fork.count>4</command.test.fork.count>
+    <!-- Surefire and Failsafe read this. The profile long runs these tests, and so does .ci/run. -->
+    <excludedGroups>long</excludedGroups>
     <!-- Test JVMs are short-lived: these options save a third of their CPU time. -->
     <test.jvm.options>-XX:+UseSerialGC -XX:FreqInlineSize=80 -XX:InlineSmallCode=500 -XX:MaxInlineLevel=6</test.jvm.options>
     <maven.compiler.release>17</maven.compiler.release>
@@ -313,6 +315,36 @@
   </build>
 
   <profiles>
+    <profile>
+      <id>long</id>
+      <properties>
+        <groups>long</groups>
+        <excludedGroups/>
+      </properties>
+    </profile>
+    <!-- A test that is selected by its name runs whatever its tags are. -->
+    <profile>
+      <id>named-test</id>
+      <activation>
+        <property>
+          <name>test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
+    <profile>
+      <id>named-integration-test</id>
+      <activation>
+        <property>
+          <name>it.test</name>
+        </property>
+      </activation>
+      <properties>
+        <excludedGroups/>
+      </properties>
+    </profile>
     <profile>
       <id>lint</id>
       <build>

@@ -22,3 +22,11 @@ Not measured alone: Maven's own JVM has C1 alone, and the executor of the test w
 With all of them, an idle machine took 8.7 minutes. The same four cores of a busy machine took 17.3.
 
 The default fork count is fixed. A count for each core would need 2 GiB a core, which many laptops lack.
+
+## A profile for long tests
+
+The suite then grew to 12 to 15 minutes on 32 cores, against a goal of 10 minutes on 4. On a busy machine the command's tests took 2,600 s of 3,900, and
+twenty classes took two thirds of that. They run whole campaigns or fleets, so no option shortens them.
+
+Classes of about a minute or more now have the tag `long`. `mvn verify -Plong` runs them, as a job of its own in `.ci/run`, where they no longer wait for the unit
+tests. A test that is selected by its name runs with any tag, because an exclusion would otherwise read as a pass.

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class BisectIT {
   private static final String HEADER =
       Launcher.CURRENT_VERSION + "finding: {rule: durable-entry-lost}\nscenario_seed: 1\n";

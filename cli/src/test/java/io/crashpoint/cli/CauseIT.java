@@ -16,11 +16,13 @@ import io.crashpoint.triage.finding.FindingGroup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("long")
 class CauseIT {
   private static final int MIN_VIOLATION_COUNT = 3;
 

@@ -25,12 +25,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The example with two stores that is durable by itself, and correct and faulty variants of it. */
+@Tag("long")
 class DurableWorkloadIT {
   private static final WorkloadExample EXAMPLE =
       new WorkloadExample("durable-workload", "counters/Counters.java");

@@ -17,11 +17,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.sqlite.SQLiteJDBCLoader;
 
 /** Real coordinators and workers on SQLite. {@link StoreFaultCheck} covers the replicated store. */
+@Tag("long")
 final class FleetIT {
   @TempDir private Path directory;
   private TestFleet fleet;

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks what a night adds to a campaign: enlarged runs, library coverage and a corpus. */
+@Tag("long")
 class NightIT {
   @TempDir Path directory;
 

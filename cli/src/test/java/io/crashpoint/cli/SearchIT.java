@@ -44,12 +44,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks properties of the search on the real library, in this process. */
+@Tag("long")
 class SearchIT {
   private static final String INSTALL =
       "steps: [{elect: A}, {write: 3}, {wait: 200ms}, {isolate: %1$s}, {write: 6}, {snapshot: A}, heal, {catch_up: %1$s}]\nsearch: {probes: 100000}\n";

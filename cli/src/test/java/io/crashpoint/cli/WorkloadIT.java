@@ -10,12 +10,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The example workload, whose state lives on disk, with and without its planted bug. */
+@Tag("long")
 class WorkloadIT {
   private static final Path EXAMPLE = Launcher.ROOT.resolve("examples/workload");
 

@@ -5,10 +5,12 @@ import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of five voters returns on an older copy, among voters that never saw what it lost. */
+@Tag("long")
 class DiskRollbackIT extends RollbackFixture {
   private int leader;
   private int[] followers;

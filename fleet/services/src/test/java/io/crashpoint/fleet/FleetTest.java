@@ -39,6 +39,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
  * A coordinator, workers with their executor JVMs, and a client, on a {@link SyntheticCampaign}.
  */
 @Timeout(120)
+@Tag("long")
 final class FleetTest {
   @TempDir private Path directory;
   private ExecutorService workers = Executors.newCachedThreadPool();
