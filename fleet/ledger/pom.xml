@@ -10,12 +10,17 @@
   </parent>
 
   <artifactId>crashpoint-ledger</artifactId>
-  <description>Campaigns, leases and results in SQLite or PostgreSQL</description>
+  <description>Campaigns, leases and results in SQLite, in PostgreSQL or replicated on Raft</description>
 
   <dependencies>
     <dependency>
       <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-task</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.crashpoint</groupId>
+      <artifactId>crashpoint-raft-transport</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

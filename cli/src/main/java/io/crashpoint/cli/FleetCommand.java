@@ -6,8 +6,10 @@ import io.crashpoint.fleet.FleetLauncher;
 import io.crashpoint.fleet.client.LedgerAudit;
 import io.crashpoint.fleet.page.CampaignView;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
+import io.crashpoint.ledger.replica.LedgerBackups;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CampaignOutcome;
 import java.io.IOException;
@@ -26,8 +28,9 @@ import picocli.CommandLine.Parameters;
 /** Starts a fleet, and administers its campaigns. */
 @Command(
     name = "fleet",
-    subcommands = RunsCommand.class,
-    description = "Starts a fleet on this machine; lists, cancels, prunes and audits campaigns.")
+    subcommands = {FleetInitCommand.class, RunsCommand.class},
+    description =
+        "Starts or prepares a fleet; lists, cancels, prunes, audits and backs up campaigns.")
 final class FleetCommand {
   /** Longer than a failover of the store. */
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
@@ -50,17 +53,25 @@ final class FleetCommand {
       @Option(
               names = "--coordinators",
               paramLabel = "N",
-              description = "Coordinators (default: 2 with postgres-ha, otherwise 1).")
+              description = "Coordinators (default: 3 with a replicated store, otherwise 1).")
           @Nullable String coordinators,
       @Option(
               names = "--store",
               paramLabel = "NAME",
               defaultValue = "sqlite",
-              description = "sqlite (default), postgres or postgres-ha.")
-          String storeName)
+              description = "sqlite (default), replicated, postgres or postgres-ha.")
+          String storeName,
+      @Option(
+              names = "--from",
+              paramLabel = "SOURCE",
+              description = FleetInitCommand.FROM_DESCRIPTION)
+          @Nullable List<String> sources)
       throws IOException, InterruptedException {
     FleetLauncher.Store store =
         Main.parseOption("--store", storeName, ValueType.createEnum(FleetLauncher.Store.values()));
+    if (sources != null && store != FleetLauncher.Store.REPLICATED) {
+      throw new IllegalArgumentException("--from needs --store replicated");
+    }
     long workerCount =
         workers == null
             ? Runtime.getRuntime().availableProcessors()
@@ -69,10 +80,34 @@ final class FleetCommand {
         Main.parseOption(
             "--coordinators",
             Objects.requireNonNullElse(
-                coordinators, store == FleetLauncher.Store.POSTGRES_HA ? "2" : "1"),
+                coordinators, store == FleetLauncher.Store.REPLICATED ? "3" : "1"),
             ValueType.createInteger(1, 16));
     new FleetLauncher(Main.getHome(), Main.class.getName(), directory)
-        .runFleet(store, (int) coordinatorCount, (int) workerCount, System.out::println);
+        .runFleet(
+            store,
+            (int) coordinatorCount,
+            (int) workerCount,
+            Objects.requireNonNullElse(sources, List.of()),
+            System.out::println);
+  }
+
+  @Command(name = "backup", description = "Saves a backup of a running, replicated ledger.")
+  void saveBackup(
+      @Mixin CoordinatorOptions coordinators,
+      @Parameters(paramLabel = "FILE", description = "Replaced once the backup is complete.")
+          Path file)
+      throws IOException, InterruptedException {
+    CoordinatorClient client = coordinators.createClient();
+    AtomicFiles.replaceFile(
+        file,
+        draft ->
+            client.retryRequest(
+                TIMEOUT,
+                () -> {
+                  LedgerBackups.verifyArchive(client.downloadBackup(draft));
+                  return draft;
+                }));
+    System.out.println("saved " + file);
   }
 
   @Command(name = "list", description = "Lists the campaigns in the ledger, oldest first.")

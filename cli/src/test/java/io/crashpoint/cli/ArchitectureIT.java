@@ -44,7 +44,7 @@ class ArchitectureIT {
           Map.entry("task", List.of()),
           Map.entry("triage", List.of("simulator")),
           Map.entry("explorer", List.of("triage")),
-          Map.entry("ledger", List.of("task")),
+          Map.entry("ledger", List.of("task", "transport")),
           Map.entry("report", List.of("explorer", "task")),
           Map.entry("fleet", List.of("ledger", "launcher")),
           Map.entry("targets.raft", List.of("target", "raft")),

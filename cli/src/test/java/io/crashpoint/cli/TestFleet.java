@@ -73,10 +73,10 @@ final class TestFleet implements AutoCloseable {
   }
 
   /** Runs {@code fleet up} in the subdirectory fleet, and waits until it is ready. */
-  Process startFleet(String store, int coordinatorCount, int workerCount) throws Exception {
-    Process process =
-        startCommand(
-            "up",
+  Process startFleet(String store, int coordinatorCount, int workerCount, Object... options)
+      throws Exception {
+    Stream<Object> arguments =
+        Stream.of(
             "fleet",
             "up",
             "--data",
@@ -87,6 +87,8 @@ final class TestFleet implements AutoCloseable {
             coordinatorCount,
             "--workers",
             workerCount);
+    Process process =
+        startCommand("up", Stream.concat(arguments, Arrays.stream(options)).toArray());
     waitUntil(
         "the fleet is ready",
         () -> Files.exists(directory.resolve("fleet/processes.json")) || !process.isAlive());

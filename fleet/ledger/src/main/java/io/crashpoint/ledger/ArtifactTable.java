@@ -26,8 +26,12 @@ public final class ArtifactTable {
   }
 
   public static String computeHash(byte[] content) {
+    return HexFormat.of().formatHex(createDigest().digest(content));
+  }
+
+  public static MessageDigest createDigest() {
     try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException exception) {
       throw new IllegalStateException(exception);
     }
@@ -36,6 +40,7 @@ public final class ArtifactTable {
   /** Stores {@code content} and returns its hash. */
   public String saveArtifact(byte[] content) {
     String hash = computeHash(content);
+    database.stageValue(hash, content);
     database.runTransaction(
         transaction ->
             transaction.executeUpdate(
@@ -75,9 +80,12 @@ public final class ArtifactTable {
   }
 
   public Optional<byte[]> findArtifact(String hash) {
-    return database.runTransaction(
-        transaction ->
-            transaction.queryFirst(
-                "SELECT content FROM artifact WHERE hash = ?", row -> row.getBytes(1), hash));
+    Optional<byte[]> localContent = database.findLocalValue(hash);
+    return localContent.isPresent()
+        ? localContent
+        : database.runTransaction(
+            transaction ->
+                transaction.queryFirst(
+                    "SELECT content FROM artifact WHERE hash = ?", row -> row.getBytes(1), hash));
   }
 }

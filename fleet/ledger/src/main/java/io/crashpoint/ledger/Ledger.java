@@ -28,6 +28,11 @@ public record Ledger(
       database.close();
       throw exception;
     }
+    return wrapDatabase(database);
+  }
+
+  /** Returns the ledger in {@code database}, whose schema may still need {@link #migrateSchema}. */
+  public static Ledger wrapDatabase(Database database) {
     Database throttled = new ThrottledDatabase(database);
     return new Ledger(
         database,

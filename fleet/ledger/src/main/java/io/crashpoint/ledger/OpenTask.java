@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Row;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Completion;
@@ -7,7 +8,6 @@ import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.FailedStep;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;
@@ -71,7 +71,7 @@ final class OpenTask {
     this.search = search;
   }
 
-  static OpenTask readRow(ResultSet row) throws SQLException {
+  static OpenTask readRow(Row row) throws SQLException {
     OpenTask task =
         new OpenTask(
             new TaskKey(row.getString(1), row.getLong(2)), row.getBytes(3), row.getBoolean(4));

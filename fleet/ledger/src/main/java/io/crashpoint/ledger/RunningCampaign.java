@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Row;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.Codec;
@@ -9,7 +10,6 @@ import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.TaskResult;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -49,7 +49,7 @@ final class RunningCampaign {
   private final List<Object[]> conflictKeys = new ArrayList<>();
   private boolean stopped;
 
-  private RunningCampaign(Transaction transaction, ResultSet row) throws SQLException {
+  private RunningCampaign(Transaction transaction, Row row) throws SQLException {
     this.transaction = transaction;
     id = row.getString(1);
     priority = row.getInt(2);

@@ -37,6 +37,18 @@ public final class Scheduler {
    */
   public record Cycle(List<Exchange.Response> responses, int campaignCount, int workerCount) {}
 
+  /**
+   * The requests that one coordinator has collected.
+   *
+   * @param waitingRequests those that an earlier cycle has recorded, and that still ask for a task
+   * @param delayMillis how long its requests wait for their answers. Every coordinator then waits
+   *     longer for a silent worker, whose heartbeat may be among them.
+   */
+  public record Batch(
+      List<Exchange.Request> newRequests,
+      List<Exchange.Request> waitingRequests,
+      long delayMillis) {}
+
   private record Tick(long clockMillis, long wallMillis, long delayMillis) {}
 
   private final Database database;
@@ -48,30 +60,20 @@ public final class Scheduler {
     this.checkerId = checkerId;
   }
 
-  /**
-   * {@code waitingRequests} are those that an earlier cycle has recorded, and that still ask for a
-   * task.
-   */
+  /** Runs a {@link Batch} without a delay. */
   public Cycle runCycle(
       List<Exchange.Request> newRequests, List<Exchange.Request> waitingRequests) {
-    return runCycle(newRequests, waitingRequests, 0);
+    return runCycle(new Batch(newRequests, waitingRequests, 0));
   }
 
-  /**
-   * Runs a cycle of a coordinator whose requests wait {@code delayMillis} for their answers. Every
-   * coordinator then waits longer for a silent worker, whose heartbeat may be among them.
-   */
-  public Cycle runCycle(
-      List<Exchange.Request> newRequests,
-      List<Exchange.Request> waitingRequests,
-      long delayMillis) {
+  public Cycle runCycle(Batch batch) {
     return database.runLockedTransaction(
         transaction ->
             serveSessions(
                 transaction,
-                newRequests.stream().map(WorkerSession::new).toList(),
-                waitingRequests.stream().map(WorkerSession::new).toList(),
-                Math.min(delayMillis, MAX_DELAY_MILLIS)));
+                batch.newRequests().stream().map(WorkerSession::new).toList(),
+                batch.waitingRequests().stream().map(WorkerSession::new).toList(),
+                Math.min(batch.delayMillis(), MAX_DELAY_MILLIS)));
   }
 
   private Cycle serveSessions(

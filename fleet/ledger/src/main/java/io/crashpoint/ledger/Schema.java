@@ -1,6 +1,8 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Transaction;
+import java.sql.SQLException;
 import java.util.List;
 
 /** The tables, as migrations that each run once. To change the schema, append a migration. */
@@ -121,22 +123,31 @@ final class Schema {
   private Schema() {}
 
   static void migrateDatabase(Database database) {
+    migrateDatabase(database, MIGRATIONS.size());
+  }
+
+  static int readVersion(Transaction transaction) throws SQLException {
+    int version =
+        transaction
+            .queryFirst("SELECT max(version) FROM migration", row -> row.getInt(1))
+            .orElseThrow();
+    if (version > MIGRATIONS.size()) {
+      throw new IllegalArgumentException(
+          "the ledger has schema version "
+              + version
+              + ", but this release reads up to version "
+              + MIGRATIONS.size());
+    }
+    return version;
+  }
+
+  static void migrateDatabase(Database database, int targetVersion) {
     database.runLockedTransaction(
         transaction -> {
           transaction.executeUpdate(
               "CREATE TABLE IF NOT EXISTS migration (version INTEGER PRIMARY KEY)");
-          int version =
-              transaction
-                  .queryFirst("SELECT max(version) FROM migration", row -> row.getInt(1))
-                  .orElseThrow();
-          if (version > MIGRATIONS.size()) {
-            throw new IllegalArgumentException(
-                "the ledger has schema version "
-                    + version
-                    + ", but this release reads up to version "
-                    + MIGRATIONS.size());
-          }
-          for (String migration : MIGRATIONS.subList(version, MIGRATIONS.size())) {
+          int version = readVersion(transaction);
+          for (String migration : MIGRATIONS.subList(version, targetVersion)) {
             for (String statement : migration.split(";", -1)) {
               transaction.executeUpdate(statement);
             }

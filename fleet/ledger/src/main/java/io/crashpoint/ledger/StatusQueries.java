@@ -1,5 +1,6 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.database.Row;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
@@ -7,7 +8,6 @@ import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -51,8 +51,7 @@ final class StatusQueries {
         parameters);
   }
 
-  private static CampaignStatus readStatus(Transaction transaction, ResultSet row)
-      throws SQLException {
+  private static CampaignStatus readStatus(Transaction transaction, Row row) throws SQLException {
     CampaignSchedule schedule = Codec.decodeValue(row.getBytes("schedule"), CampaignSchedule.class);
     CampaignState state = CampaignState.valueOf(row.getString("state"));
     byte[] outcome = row.getBytes("outcome");

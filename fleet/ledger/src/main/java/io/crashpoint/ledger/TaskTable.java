@@ -1,6 +1,7 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.Row;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.MergeInput;
@@ -8,7 +9,6 @@ import io.crashpoint.task.StoredTask;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +79,7 @@ public final class TaskTable {
         });
   }
 
-  private static TaskOutcome readOutcome(ResultSet row) throws SQLException {
+  private static TaskOutcome readOutcome(Row row) throws SQLException {
     Task task = new Task(row.getLong(1), row.getBytes(5));
     return switch (State.valueOf(row.getString(2))) {
       case LATE -> new TaskOutcome.Late(task, row.getBytes(6));

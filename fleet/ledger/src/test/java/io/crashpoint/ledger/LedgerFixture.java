@@ -106,10 +106,14 @@ abstract class LedgerFixture {
   }
 
   @BeforeEach
-  void openLedger(@TempDir Path directory) {
+  void openLedger(@TempDir Path directory) throws Exception {
     url = System.getenv().getOrDefault("LEDGER_TEST_URL", Ledger.createSqliteUrl(directory));
-    ledger = Ledger.openUrl(url);
+    ledger = createLedger(directory);
     scheduler = new Scheduler(ledger.database(), checkerId);
+  }
+
+  Ledger createLedger(Path directory) throws Exception {
+    return Ledger.openUrl(url);
   }
 
   @AfterEach

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each started task has one outcome, which one merge reads. */
-final class LedgerTest extends LedgerFixture {
+class LedgerTest extends LedgerFixture {
   private final TestWorker worker = new TestWorker();
   private final TestWorker other = new TestWorker();
 

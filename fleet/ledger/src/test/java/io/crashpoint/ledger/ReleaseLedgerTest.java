@@ -7,6 +7,7 @@ import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.TaskKey;
+import io.crashpoint.ledger.replica.TestReplicas;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;
@@ -41,6 +42,30 @@ final class ReleaseLedgerTest {
     try (Database database = Database.openUrl(url)) {
       return database.runTransaction(transaction -> transaction.queryRows(sql, mapper));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 5, 7})
+  void importsIntoReplicaWhatMigrationKeeps(int version) throws Exception {
+    String url = copyLedger(version);
+    byte[] source = Files.readAllBytes(directory.resolve("ledger.db"));
+    try (TestReplicas replicas = new TestReplicas(directory.resolve("replicas"), 1)) {
+      replicas.getBackups().importDatabase(url);
+      assertThat(directory.resolve("ledger.db")).hasBinaryContent(source);
+      try (Ledger migrated = Ledger.openUrl(url)) {
+        assertThat(dumpRowsWithoutTimes(replicas.startMembers()))
+            .anyMatch(row -> row.startsWith("finished_task"))
+            .isEqualTo(dumpRowsWithoutTimes(migrated.database()));
+      }
+    }
+  }
+
+  /** A migration of version 1 or 2 starts the retention period. */
+  private static List<String> dumpRowsWithoutTimes(Database database) {
+    database.runTransaction(
+        transaction ->
+            transaction.executeUpdate("UPDATE campaign SET reported_at = sign(reported_at)"));
+    return TestReplicas.dumpRows(database);
   }
 
   @ParameterizedTest

@@ -294,7 +294,7 @@ final class WorkerFailureTest extends LedgerFixture {
     submitCampaign(listTasks(1));
     worker.leaseTask();
     for (int second = 0; second < 40; second += 2) {
-      scheduler.runCycle(List.of(), List.of(), 20_000);
+      scheduler.runCycle(new Scheduler.Batch(List.of(), List.of(), 20_000));
       advanceTime(2, other);
     }
     assertThat(other.exchangeTasks(1).leases()).isEmpty();

@@ -2,6 +2,8 @@ package io.crashpoint.fleet;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.crashpoint.fleet.coordinator.CoordinatorSettings;
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.replica.ReplicaConfig;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.FreePorts;
@@ -9,8 +11,10 @@ import io.crashpoint.launcher.ProcessSupervisor;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.net.HttpURLConnection;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +26,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a store, coordinators and one-thread workers as child processes on loopback. The store is
@@ -40,7 +45,8 @@ public final class FleetLauncher {
   public enum Store {
     SQLITE,
     POSTGRES,
-    POSTGRES_HA
+    POSTGRES_HA,
+    REPLICATED
   }
 
   private final Path home;
@@ -54,41 +60,62 @@ public final class FleetLauncher {
     this.directory = directory.toAbsolutePath().normalize();
   }
 
-  /** Starts every process, and restarts those that end until this JVM exits. */
-  public void runFleet(Store store, int coordinatorCount, int workerCount, Consumer<String> log)
+  /**
+   * Starts every process, and restarts those that end until this JVM exits.
+   *
+   * @param sources the first content of a replicated store; see {@link FleetSetup#createReplicas}
+   */
+  public void runFleet(
+      Store store,
+      int coordinatorCount,
+      int workerCount,
+      List<String> sources,
+      Consumer<String> log)
       throws IOException, InterruptedException {
     try (ProcessSupervisor supervisor = new ProcessSupervisor(directory)) {
       checkStore(store);
-      if (store != Store.SQLITE) {
+      if (store == Store.POSTGRES || store == Store.POSTGRES_HA) {
         startPostgres(supervisor, store == Store.POSTGRES ? 1 : 3);
       }
       Path coordinatorDirectory = directory.resolve("config").resolve("coordinator");
       CoordinatorSettings settings =
           CoordinatorSettings.readDirectory(coordinatorDirectory, LOOPBACK, 0);
+      Path certificateFile =
+          settings.tls() == null
+              ? null
+              : coordinatorDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE);
+      HttpClient httpClient = CoordinatorClient.createHttpClient(certificateFile);
       List<String> urls = new ArrayList<>();
-      for (int port : FreePorts.reservePorts(coordinatorCount)) {
+      FleetSetup setup = new FleetSetup(directory.resolve("config"));
+      List<Integer> ports =
+          store == Store.REPLICATED
+              ? prepareReplicas(setup, coordinatorDirectory, coordinatorCount, sources)
+              : FreePorts.reservePorts(coordinatorCount);
+      for (int port : ports) {
+        int index = urls.size();
+        List<String> arguments =
+            new ArrayList<>(
+                List.of(
+                    "coordinator", "--data", coordinatorDirectory.toString(), "--port", "" + port));
+        if (store == Store.REPLICATED) {
+          arguments.addAll(
+              List.of("--replica", "" + index, "--state", setup.locateReplica(index).toString()));
+        }
         supervisor.startProcess(
             "coordinator",
-            "coordinator-" + urls.size(),
-            createProcess(
-                List.of("-XX:+ExitOnOutOfMemoryError"),
-                List.of(
-                    "coordinator",
-                    "--data",
-                    coordinatorDirectory.toString(),
-                    "--port",
-                    Integer.toString(port))));
-        urls.add("http://" + LOOPBACK + ":" + port);
+            "coordinator-" + index,
+            createProcess(List.of("-XX:+ExitOnOutOfMemoryError"), arguments));
+        urls.add((certificateFile == null ? "http://" : "https://") + LOOPBACK + ":" + port);
       }
       supervisor.waitUntil(
           "every coordinator is healthy",
           START_TIMEOUT,
-          () -> urls.stream().allMatch(FleetLauncher::isHealthy));
+          () -> urls.stream().allMatch(url -> isHealthy(httpClient, url)));
       for (int index = 0; index < workerCount; index++) {
         supervisor.startProcess(
             "worker",
             "worker-" + index,
-            createWorker(index, workerCount, urls, settings.workerToken()));
+            createWorker(index, workerCount, urls, settings.workerToken(), certificateFile));
       }
       supervisor.waitUntil(
           "every worker has reached a coordinator",
@@ -106,6 +133,31 @@ public final class FleetLauncher {
                   urls.get(0)));
       supervisor.superviseProcesses(urls, tokenFile, log);
     }
+  }
+
+  /** Creates the cluster unless it exists, and returns the HTTP port of each coordinator. */
+  private static List<Integer> prepareReplicas(
+      FleetSetup setup, Path coordinatorDirectory, int coordinatorCount, List<String> sources)
+      throws IOException, InterruptedException {
+    ReplicaConfig config = ReplicaConfig.findConfig(coordinatorDirectory);
+    if (config == null) {
+      List<Integer> ports = FreePorts.reservePorts(2 * coordinatorCount);
+      config =
+          ReplicaConfig.createConfig(
+              IntStream.range(0, coordinatorCount)
+                  .mapToObj(
+                      index ->
+                          new ReplicaConfig.Member(
+                              LOOPBACK, ports.get(2 * index), ports.get(2 * index + 1)))
+                  .toList());
+      setup.createReplicas(config, sources);
+    } else if (!sources.isEmpty()) {
+      throw new IllegalArgumentException("--from needs a --data directory without a ledger");
+    } else if (config.replicas().size() != coordinatorCount) {
+      throw new IllegalArgumentException(
+          "--coordinators " + coordinatorCount + ": the store has " + config.replicas().size());
+    }
+    return config.replicas().stream().map(ReplicaConfig.Member::port).toList();
   }
 
   /** Another kind of store would start empty, and hide the campaigns in the directory. */
@@ -180,7 +232,12 @@ public final class FleetLauncher {
   }
 
   private ProcessBuilder createWorker(
-      int index, int workerCount, List<String> urls, AccessToken token) throws IOException {
+      int index,
+      int workerCount,
+      List<String> urls,
+      AccessToken token,
+      @Nullable Path certificateFile)
+      throws IOException {
     Path workerDirectory = locateWorker(index);
     Files.deleteIfExists(workerDirectory.resolve("ready"));
     long memoryBytes =
@@ -198,6 +255,9 @@ public final class FleetLauncher {
                 "--java-option=-XX:ActiveProcessorCount=1",
                 "--java-option=-XX:MaxRAM=" + Math.max(2L << 30, memoryBytes / (workerCount + 1))));
     urls.forEach(url -> arguments.addAll(List.of("--coordinator", url)));
+    if (certificateFile != null) {
+      arguments.addAll(List.of("--certificate", certificateFile.toString()));
+    }
     ProcessBuilder builder =
         createProcess(
             List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=1", "-Xms32m"), arguments);
@@ -234,14 +294,14 @@ public final class FleetLauncher {
     }
   }
 
-  private static boolean isHealthy(String url) {
-    try {
-      HttpURLConnection connection =
-          (HttpURLConnection) URI.create(url + "/health").toURL().openConnection();
-      connection.setReadTimeout(5_000);
-      return connection.getResponseCode() == 200;
-    } catch (IOException exception) {
-      return false;
-    }
+  private static boolean isHealthy(HttpClient httpClient, String url) {
+    return httpClient
+        .sendAsync(
+            HttpRequest.newBuilder(URI.create(url + "/health"))
+                .timeout(Duration.ofSeconds(5))
+                .build(),
+            HttpResponse.BodyHandlers.discarding())
+        .handle((response, failure) -> failure == null && response.statusCode() == 200)
+        .join();
   }
 }

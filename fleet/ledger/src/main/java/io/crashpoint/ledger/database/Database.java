@@ -1,6 +1,7 @@
 package io.crashpoint.ledger.database;
 
 import java.sql.SQLException;
+import java.util.Optional;
 
 /** A database with durable commits. */
 public interface Database extends AutoCloseable {
@@ -21,6 +22,22 @@ public interface Database extends AutoCloseable {
         "the database URL must start with jdbc:sqlite: or jdbc:postgresql://");
   }
 
+  /**
+   * Runs {@code work} on one consistent state of the database at {@code url}, and changes nothing.
+   */
+  static <T> T readUrl(String url, Work<T> work) {
+    if (url.startsWith(SqliteDatabase.URL_PREFIX)) {
+      return SqliteDatabase.readFile(url, work);
+    }
+    try (Database database = openUrl(url)) {
+      return database.runTransaction(
+          transaction -> {
+            transaction.executeUpdate("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+            return work.runStatements(transaction);
+          });
+    }
+  }
+
   /** Returns a query that locks the ledger until the end of the transaction. */
   String getLockQuery();
 
@@ -39,6 +56,16 @@ public interface Database extends AutoCloseable {
           transaction.deferUpdate(getLockQuery());
           return work.runStatements(transaction);
         });
+  }
+
+  /**
+   * Does the slow part of storing {@code content}, so that the transaction that follows is short.
+   */
+  default void stageValue(String hash, byte[] content) {}
+
+  /** Returns the stored value with the SHA-256 {@code hash}, if that needs no transaction. */
+  default Optional<byte[]> findLocalValue(String hash) {
+    return Optional.empty();
   }
 
   /** Aborts the transactions of other processes that block one and have stopped sending. */

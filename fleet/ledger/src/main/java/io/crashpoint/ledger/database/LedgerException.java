@@ -1,12 +1,10 @@
 package io.crashpoint.ledger.database;
 
-import java.sql.SQLException;
-
 /** The database failed or did not answer. A write may or may not have been committed. */
 public final class LedgerException extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
-  LedgerException(String location, SQLException cause) {
+  public LedgerException(String location, Exception cause) {
     super(
         "ledger "
             + location

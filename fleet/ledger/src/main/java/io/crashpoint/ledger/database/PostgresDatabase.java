@@ -95,7 +95,8 @@ final class PostgresDatabase implements Database {
     HostSpec host = null;
     try (Connection connection = pool.getConnection()) {
       host = PrimaryDataSource.getHost(connection);
-      Transaction transaction = new Transaction(connection, true, CLOCK_QUERY);
+      Transaction transaction =
+          new Transaction(connection, true, CLOCK_QUERY, Transaction.Interceptor.NONE);
       T value = work.runStatements(transaction);
       transaction.flushUpdates();
       connection.clearWarnings();

@@ -13,7 +13,7 @@ import org.sqlite.SQLiteConfig;
  * One connection to a SQLite file. It uses a rollback journal, so that between two transactions
  * that file alone holds every commit. A write-ahead log would keep commits in a second file.
  */
-final class SqliteDatabase implements Database {
+public final class SqliteDatabase implements Database {
   static final String URL_PREFIX = "jdbc:sqlite:";
   private static final String CLOCK_QUERY = "SELECT CAST(unixepoch('subsec') * 1000 AS BIGINT)";
 
@@ -22,13 +22,9 @@ final class SqliteDatabase implements Database {
 
   SqliteDatabase(String url) {
     location = url.substring(URL_PREFIX.length()).replaceFirst("\\?.*", "");
-    SQLiteConfig config = new SQLiteConfig();
-    config.setBusyTimeout(10_000);
-    config.setGetGeneratedKeys(false);
     try {
-      SqliteLibrary.loadLibrary();
-      connection = config.createConnection(url);
-      Transaction statements = new Transaction(connection, false, CLOCK_QUERY);
+      connection = openConnection(url);
+      Transaction statements = createTransaction(connection, Transaction.Interceptor.NONE);
       statements
           .queryFirst("PRAGMA database_list", row -> row.getString("file"))
           .filter(file -> !file.isEmpty())
@@ -53,6 +49,30 @@ final class SqliteDatabase implements Database {
     }
   }
 
+  /** Unlike the constructor, keeps the journal mode and the permissions of the file. */
+  static <T> T readFile(String url, Work<T> work) {
+    try (Connection connection = openConnection(url)) {
+      Transaction transaction = createTransaction(connection, Transaction.Interceptor.NONE);
+      transaction.executeUpdate("BEGIN");
+      return work.runStatements(transaction);
+    } catch (SQLException exception) {
+      throw new LedgerException(url.substring(URL_PREFIX.length()), exception);
+    }
+  }
+
+  public static Connection openConnection(String url) throws SQLException {
+    SqliteLibrary.loadLibrary();
+    SQLiteConfig config = new SQLiteConfig();
+    config.setBusyTimeout(10_000);
+    config.setGetGeneratedKeys(false);
+    return config.createConnection(url);
+  }
+
+  public static Transaction createTransaction(
+      Connection connection, Transaction.Interceptor interceptor) {
+    return new Transaction(connection, false, CLOCK_QUERY, interceptor);
+  }
+
   /** The journal inherits the permissions of {@code databaseFile}. */
   private static void restrictAccess(String databaseFile) {
     try {
@@ -71,7 +91,7 @@ final class SqliteDatabase implements Database {
 
   @Override
   public synchronized <T> T runTransaction(Work<T> work) {
-    Transaction transaction = new Transaction(connection, false, CLOCK_QUERY);
+    Transaction transaction = createTransaction(connection, Transaction.Interceptor.NONE);
     try {
       transaction.executeUpdate("BEGIN IMMEDIATE");
       try {
@@ -80,8 +100,7 @@ final class SqliteDatabase implements Database {
         return value;
       } catch (SQLException | RuntimeException | Error failure) {
         try {
-          // The failed transaction would first repeat the statement that it still defers.
-          new Transaction(connection, false, CLOCK_QUERY).executeUpdate("ROLLBACK");
+          transaction.executeUpdate("ROLLBACK");
         } catch (SQLException alreadyRolledBack) {
           failure.addSuppressed(alreadyRolledBack);
         }

@@ -1,6 +1,7 @@
 package io.crashpoint.ledger.database;
 
 import java.sql.SQLTimeoutException;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -36,6 +37,16 @@ public final class ThrottledDatabase implements Database {
   @Override
   public <T> T runLockedTransaction(Work<T> work) {
     return callWithPermit(lockPermit, () -> Database.super.runLockedTransaction(work));
+  }
+
+  @Override
+  public void stageValue(String hash, byte[] content) {
+    database.stageValue(hash, content);
+  }
+
+  @Override
+  public Optional<byte[]> findLocalValue(String hash) {
+    return database.findLocalValue(hash);
   }
 
   private static <T> T callWithPermit(Semaphore permits, Supplier<T> transaction) {

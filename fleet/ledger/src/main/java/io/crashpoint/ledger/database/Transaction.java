@@ -14,7 +14,26 @@ import java.util.Optional;
 public final class Transaction {
   /** Converts the current row. */
   public interface RowMapper<T> {
-    T mapRow(ResultSet row) throws SQLException;
+    T mapRow(Row row) throws SQLException;
+  }
+
+  /** Consumes the current row. */
+  public interface RowVisitor {
+    void visitRow(Row row) throws SQLException;
+  }
+
+  /** Sees every update and every BYTEA value of a transaction that is not pipelined. */
+  public interface Interceptor {
+    Interceptor NONE = new Interceptor() {};
+
+    /** Returns the parameters with which {@code sql} runs in place of {@code rows}. */
+    default List<Object[]> interceptUpdate(String sql, List<Object[]> rows) {
+      return rows;
+    }
+
+    default byte[] readBytes(ResultSet results, int column) throws SQLException {
+      return results.getBytes(column);
+    }
   }
 
   private static final int ROWS_PER_STATEMENT = 200;
@@ -24,6 +43,7 @@ public final class Transaction {
   private final Connection connection;
   private final boolean pipelined;
   private final String clockQuery;
+  private final Interceptor interceptor;
   private long timeMillis;
   private final List<String> deferredStatements = new ArrayList<>();
   private final List<Object> deferredParameters = new ArrayList<>();
@@ -32,7 +52,9 @@ public final class Transaction {
    * {@code pipelined} says that {@code connection} accepts several statements in one. {@code
    * clockQuery} returns the database's clock in Unix milliseconds.
    */
-  Transaction(Connection connection, boolean pipelined, String clockQuery) {
+  Transaction(
+      Connection connection, boolean pipelined, String clockQuery, Interceptor interceptor) {
+    this.interceptor = interceptor;
     this.clockQuery = clockQuery;
     this.connection = connection;
     this.pipelined = pipelined;
@@ -51,9 +73,13 @@ public final class Transaction {
 
   /** Runs {@code sql} before the next statement or the commit, without a round trip of its own. */
   public void deferUpdate(String sql, Object... parameters) throws SQLException {
+    if (!pipelined) {
+      executeUpdate(sql, parameters);
+      return;
+    }
     deferredStatements.add(sql);
     deferredParameters.addAll(Arrays.asList(parameters));
-    if (!pipelined || deferredParameters.size() > MAX_DEFERRED_PARAMETER_COUNT) {
+    if (deferredParameters.size() > MAX_DEFERRED_PARAMETER_COUNT) {
       flushUpdates();
     }
   }
@@ -69,29 +95,37 @@ public final class Transaction {
 
   void flushUpdates() throws SQLException {
     if (!deferredStatements.isEmpty()) {
-      try (PreparedStatement statement =
-          connection.prepareStatement(String.join(";", deferredStatements))) {
-        executeDeferred(statement);
-      }
+      executeDeferred(0).close();
     }
   }
 
-  /** Leaves {@code statement} at the result of the last deferred statement. */
-  private void executeDeferred(PreparedStatement statement) throws SQLException {
-    bindParameters(statement, deferredParameters.toArray());
-    statement.execute();
-    for (int index = 1; index < deferredStatements.size(); index++) {
-      statement.getMoreResults();
-    }
+  /** Returns the statement at the result of the last deferred one. None stays deferred. */
+  private PreparedStatement executeDeferred(int fetchCount) throws SQLException {
+    List<String> statements = List.copyOf(deferredStatements);
+    Object[] parameters = deferredParameters.toArray();
     deferredStatements.clear();
     deferredParameters.clear();
+    PreparedStatement statement = connection.prepareStatement(String.join(";", statements));
+    try {
+      statement.setFetchSize(fetchCount);
+      bindParameters(statement, parameters);
+      statement.execute();
+      for (int index = 1; index < statements.size(); index++) {
+        statement.getMoreResults();
+      }
+      return statement;
+    } catch (SQLException exception) {
+      statement.close();
+      throw exception;
+    }
   }
 
   /** Returns the number of changed rows. */
   public int executeUpdate(String sql, Object... parameters) throws SQLException {
     flushUpdates();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      bindParameters(statement, parameters);
+      bindParameters(
+          statement, interceptor.interceptUpdate(sql, List.<Object[]>of(parameters)).get(0));
       statement.execute();
       return statement.getUpdateCount();
     }
@@ -106,7 +140,7 @@ public final class Transaction {
     }
     flushUpdates();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (Object[] parameters : rows) {
+      for (Object[] parameters : interceptor.interceptUpdate(sql, rows)) {
         bindParameters(statement, parameters);
         statement.addBatch();
       }
@@ -116,18 +150,26 @@ public final class Transaction {
 
   public <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters)
       throws SQLException {
+    List<T> values = new ArrayList<>();
+    visitRows(sql, 0, row -> values.add(mapper.mapRow(row)), parameters);
+    return values;
+  }
+
+  /** Holds at most {@code fetchCount} rows in memory; 0 means no limit. */
+  public void visitRows(String sql, int fetchCount, RowVisitor visitor, Object... parameters)
+      throws SQLException {
+    if (interceptor != Interceptor.NONE && sql.contains("RETURNING")) {
+      throw new IllegalStateException("a replica would miss the update in this query: " + sql);
+    }
     deferredStatements.add(sql);
     deferredParameters.addAll(Arrays.asList(parameters));
-    try (PreparedStatement statement =
-        connection.prepareStatement(String.join(";", deferredStatements))) {
-      executeDeferred(statement);
-      List<T> values = new ArrayList<>();
-      try (ResultSet rows = statement.getResultSet()) {
-        while (rows.next()) {
-          values.add(mapper.mapRow(rows));
+    try (PreparedStatement statement = executeDeferred(fetchCount)) {
+      try (ResultSet results = statement.getResultSet()) {
+        Row row = new Row(results, interceptor);
+        while (results.next()) {
+          visitor.visitRow(row);
         }
       }
-      return values;
     }
   }
 

@@ -6,20 +6,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Repeats a step on a thread of its own, and carries on after failures. */
-final class BackgroundLoop implements AutoCloseable {
+public final class BackgroundLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundLoop.class);
   private static final long FAILURE_DELAY_MILLIS = 250;
   private static final long LOG_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** One iteration. */
-  interface Step {
+  public interface Step {
     void runStep() throws InterruptedException;
   }
 
   private final Thread thread;
   private volatile boolean closed;
 
-  BackgroundLoop(String name, long delayMillis, Step step) {
+  public BackgroundLoop(String name, long delayMillis, Step step) {
     thread = new Thread(() -> repeatStep(delayMillis, step), name);
     thread.setDaemon(true);
     thread.start();

@@ -47,6 +47,8 @@ public final class Coordinator implements AutoCloseable {
   private final CoordinatorSettings settings;
   private final String checkerId;
   private final Ledger ledger;
+  private final Replication replication;
+  private final Scheduler scheduler;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final Dispatcher dispatcher;
@@ -61,12 +63,22 @@ public final class Coordinator implements AutoCloseable {
    */
   public Coordinator(
       CoordinatorSettings settings, Ledger ledger, String checkerId, Duration retention) {
-    this(settings, ledger, checkerId, retention, MAX_PENDING_KIB);
+    this(settings, ledger, Replication.NONE, checkerId, retention);
+  }
+
+  public Coordinator(
+      CoordinatorSettings settings,
+      Ledger ledger,
+      Replication replication,
+      String checkerId,
+      Duration retention) {
+    this(settings, ledger, replication, checkerId, retention, MAX_PENDING_KIB);
   }
 
   Coordinator(
       CoordinatorSettings settings,
       Ledger ledger,
+      Replication replication,
       String checkerId,
       Duration retention,
       int maxPendingKib) {
@@ -75,7 +87,13 @@ public final class Coordinator implements AutoCloseable {
     this.checkerId = checkerId;
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
-    dispatcher = new Dispatcher(new Scheduler(ledger.database(), checkerId));
+    this.replication = replication;
+    scheduler = new Scheduler(ledger.database(), checkerId);
+    dispatcher = new Dispatcher(scheduler, replication);
+    if (replication != Replication.NONE) {
+      metrics.gauge(
+          "crashpoint.replica.leader", replication, own -> own.runsTransactions() ? 1 : 0);
+    }
     watchdog = new CycleWatchdog(dispatcher::getEndedCycleCount);
     maintenanceLoops =
         List.of(
@@ -83,8 +101,7 @@ public final class Coordinator implements AutoCloseable {
             new BackgroundLoop(
                 "stalled-transactions", 1_000, ledger.database()::abortStalledTransactions),
             new BackgroundLoop("schema", 5_000, this::migrateReplacedLedger),
-            new BackgroundLoop(
-                "retention", 60_000, () -> ledger.campaigns().pruneCampaigns(retention)));
+            new BackgroundLoop("retention", 60_000, () -> pruneCampaigns(retention)));
     work = new WorkRoutes(ledger, dispatcher, metrics, maxPendingKib);
     try {
       server = Javalin.create(config -> configureServer(config, maxPendingKib)).start();
@@ -130,6 +147,8 @@ public final class Coordinator implements AutoCloseable {
     config.jetty.addConnector(this::createConnector);
     UploadRoutes uploads = new UploadRoutes(ledger.artifacts(), maxPendingKib << 10);
     CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
+    replication.addRoutes(config, scheduler);
+    addReadRoute(config, "/v1/backup", requireSubmitter(replication::sendBackup));
     addReadRoute(config, "/health", this::checkHealth);
     addReadRoute(config, "/metrics", requireToken(context -> context.result(metrics.scrape())));
     config.routes.post("/v1/work/exchange", requireToken(requireChecker(work::exchangeTasks)));
@@ -219,6 +238,8 @@ public final class Coordinator implements AutoCloseable {
     double delaySeconds = dispatcher.getDelaySeconds();
     if (!dispatcher.isCommitting()) {
       context.status(503).result("the ledger is unavailable\n");
+    } else if (!replication.isReady()) {
+      context.status(503).result("this replica is catching up\n");
     } else if (delaySeconds > DEGRADED_DELAY_SECONDS) {
       context.result(
           String.format(
@@ -232,17 +253,21 @@ public final class Coordinator implements AutoCloseable {
    * Cycles fail on a store whose disk was replaced by an empty one, or by one of an older schema.
    */
   private void migrateReplacedLedger() {
-    if (!dispatcher.isCommitting()) {
+    if (!dispatcher.isCommitting() && replication.runsTransactions()) {
       ledger.migrateSchema();
+    }
+  }
+
+  private void pruneCampaigns(Duration retention) {
+    if (replication.runsTransactions()) {
+      ledger.campaigns().pruneCampaigns(retention);
     }
   }
 
   /** A submitter's code runs on every worker, so its token also grants what a worker's does. */
   private Handler requireToken(Handler handler) {
     return context -> {
-      String header = context.header("Authorization");
-      if (!settings.workerToken().matchesHeader(header)
-          && !settings.submitterToken().matchesHeader(header)) {
+      if (!settings.acceptsToken(context.header("Authorization"))) {
         throw new UnauthorizedResponse(
             "missing or wrong token; set " + AccessToken.ENVIRONMENT_VARIABLE);
       }
@@ -290,16 +315,21 @@ public final class Coordinator implements AutoCloseable {
 
   private Handler requireChecker(Handler handler) {
     return context -> {
-      if (!checkerId.equals(context.header(CoordinatorClient.CHECKER_HEADER))) {
-        throw new ConflictResponse(
-            "the coordinator runs Crashpoint build "
-                + checkerId
-                + ", but the request comes from build "
-                + context.header(CoordinatorClient.CHECKER_HEADER)
-                + "; use one build everywhere");
-      }
+      checkBuild(context, checkerId);
       handler.handle(context);
     };
+  }
+
+  /** Refuses a request that does not come from the Crashpoint build {@code checkerId}. */
+  public static void checkBuild(Context context, String checkerId) {
+    if (!checkerId.equals(context.header(CoordinatorClient.CHECKER_HEADER))) {
+      throw new ConflictResponse(
+          "the coordinator runs Crashpoint build "
+              + checkerId
+              + ", but the request comes from build "
+              + context.header(CoordinatorClient.CHECKER_HEADER)
+              + "; use one build everywhere");
+    }
   }
 
   @Override

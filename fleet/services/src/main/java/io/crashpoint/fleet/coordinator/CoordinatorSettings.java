@@ -3,6 +3,8 @@ package io.crashpoint.fleet.coordinator;
 import io.crashpoint.fleet.protocol.Tls;
 import io.crashpoint.launcher.AccessToken;
 import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import javax.net.ssl.SSLContext;
@@ -22,6 +24,8 @@ public record CoordinatorSettings(
     AccessToken workerToken) {
   public static final String SUBMITTER_TOKEN_FILE = "submitter.token";
   public static final String WORKER_TOKEN_FILE = "worker.token";
+  public static final String CERTIFICATE_FILE = "tls.crt";
+  public static final String KEY_FILE = "tls.key";
 
   public CoordinatorSettings {
     if (tls == null && !Tls.isLoopback(host)) {
@@ -42,14 +46,30 @@ public record CoordinatorSettings(
    */
   public static CoordinatorSettings readDirectory(Path directory, String host, int port)
       throws IOException {
-    Path certificateFile = Files.createDirectories(directory).resolve("tls.crt");
+    Path certificateFile = Files.createDirectories(directory).resolve(CERTIFICATE_FILE);
     return new CoordinatorSettings(
         host,
         port,
         Files.exists(certificateFile)
-            ? Tls.createServerContext(certificateFile, directory.resolve("tls.key"))
+            ? Tls.createServerContext(certificateFile, directory.resolve(KEY_FILE))
             : null,
         AccessToken.readOrCreateFile(directory.resolve(SUBMITTER_TOKEN_FILE)),
         AccessToken.readOrCreateFile(directory.resolve(WORKER_TOKEN_FILE)));
+  }
+
+  /** Returns whether an Authorization {@code header} has the worker's or the submitter's token. */
+  public boolean acceptsToken(@Nullable String header) {
+    return workerToken.matchesHeader(header) || submitterToken.matchesHeader(header);
+  }
+
+  /** Returns the JDBC URL in {@code file}, in which @DIRECTORY@ stands for the file's directory. */
+  public static String readDatabaseUrl(Path file) throws IOException {
+    return Files.readString(file)
+        .replace("\uFEFF", "")
+        .strip()
+        .replace(
+            "@DIRECTORY@",
+            URLEncoder.encode(
+                String.valueOf(file.toAbsolutePath().getParent()), StandardCharsets.UTF_8));
   }
 }

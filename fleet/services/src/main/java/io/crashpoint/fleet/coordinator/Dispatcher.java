@@ -40,6 +40,7 @@ final class Dispatcher implements AutoCloseable {
       CompletableFuture<Exchange.Response> response) {}
 
   private final Scheduler scheduler;
+  private final Replication replication;
   private final BlockingQueue<Pending> arrivals = new LinkedBlockingQueue<>();
   private final List<Pending> waiting = new ArrayList<>();
 
@@ -60,7 +61,8 @@ final class Dispatcher implements AutoCloseable {
   private volatile long delayNanos;
   private long lastCycleNanos;
 
-  Dispatcher(Scheduler scheduler) {
+  Dispatcher(Scheduler scheduler, Replication replication) {
+    this.replication = replication;
     this.scheduler = scheduler;
     loop = new BackgroundLoop("dispatcher", 0, this::runCycle);
   }
@@ -157,10 +159,12 @@ final class Dispatcher implements AutoCloseable {
     Scheduler.Cycle cycle;
     try {
       cycle =
-          scheduler.runCycle(
-              newRequests,
-              waitingRequests,
-              TimeUnit.NANOSECONDS.toMillis(queueNanos + lastCycleNanos));
+          replication.runCycle(
+              scheduler,
+              new Scheduler.Batch(
+                  newRequests,
+                  waitingRequests,
+                  TimeUnit.NANOSECONDS.toMillis(queueNanos + lastCycleNanos)));
     } catch (RuntimeException | OutOfMemoryError exception) {
       lastCycleFailed = true;
       // Those that queued behind the failure would wait as long again; their workers will retry.

@@ -11,13 +11,17 @@ import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.StoredTask;
 import io.crashpoint.task.Submission;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,9 +53,14 @@ public final class CoordinatorClient {
   public static final int MAX_REQUEST_BYTES = 64 << 20;
 
   // Each bounds the time in which a request and its response make no progress.
-  private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(5);
+  /** A worker is idle for this long if its coordinator pauses. */
+  public static final Duration WORK_TIMEOUT = Duration.ofMillis(3_200);
+
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The leader writes a snapshot of the whole ledger before it sends the first byte. */
+  private static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(10);
 
   private static final int MIN_UPLINK_BYTES_PER_SECOND = 1_000;
   private static final int MIN_TIMEOUT_EXTENSION_SECONDS = 10;
@@ -59,35 +68,42 @@ public final class CoordinatorClient {
   /** Bounds the wait for a coordinator that keeps answering {@link #PENDING_STATUS}. */
   private static final Duration PENDING_TIMEOUT = Duration.ofMinutes(2);
 
-  private static final String EXCHANGE_PATH = "work/exchange";
+  /** The paths below are relative to this one. */
+  public static final String API_PATH = "/v1/";
+
+  public static final String EXCHANGE_PATH = "work/exchange";
+  public static final String ARTIFACT_PATH = "work/artifacts/";
+  public static final String BACKUP_PATH = "backup";
 
   private final List<URI> urls;
   private final AccessToken token;
   private final String checkerId;
   private final HttpClient httpClient;
-  private final AtomicInteger urlIndex;
+  private final AtomicInteger urlIndex = new AtomicInteger();
   private final Set<URI> refusingUrls;
 
   /** The timeouts since the last answer. */
   private final Map<String, Integer> timeoutCountsByPath = new ConcurrentHashMap<>();
 
   /**
-   * Creates a client that starts at a random one of {@code urls}.
+   * Creates a client that tries {@code urls} in a random order, so that the clients of a failed
+   * coordinator spread over the others.
    *
    * @param certificateFile the certificates to trust; null for the JDK's
    */
   public CoordinatorClient(
       List<URI> urls, AccessToken token, @Nullable Path certificateFile, String checkerId) {
     urls.forEach(CoordinatorClient::checkUrl);
-    this.urls = urls.stream().distinct().toList();
+    this.urls = new ArrayList<>(new LinkedHashSet<>(urls));
+    Collections.shuffle(this.urls);
     this.token = token;
     this.checkerId = checkerId;
     httpClient = createHttpClient(certificateFile);
-    urlIndex = new AtomicInteger(ThreadLocalRandom.current().nextInt(urls.size()));
     refusingUrls = ConcurrentHashMap.newKeySet();
   }
 
-  private static HttpClient createHttpClient(@Nullable Path certificateFile) {
+  /** Trusts {@code certificateFile}, or the JDK's certificates if that is null. */
+  public static HttpClient createHttpClient(@Nullable Path certificateFile) {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -98,7 +114,8 @@ public final class CoordinatorClient {
         .build();
   }
 
-  private static void checkUrl(URI url) {
+  /** Refuses an address to which a token would travel without TLS. */
+  public static void checkUrl(URI url) {
     if (url.getHost() == null
         || !("https".equalsIgnoreCase(url.getScheme())
             || ("http".equalsIgnoreCase(url.getScheme()) && Tls.isLoopback(url.getHost())))) {
@@ -150,8 +167,7 @@ public final class CoordinatorClient {
     byte[] body = Codec.encodeValue(request);
     Exchange.Response response =
         Codec.decodeValue(
-            sendRequest(
-                "POST", EXCHANGE_PATH, body, EXCHANGE_TIMEOUT.plusSeconds(body.length >> 20)),
+            sendRequest("POST", EXCHANGE_PATH, body, WORK_TIMEOUT.plusSeconds(body.length >> 20)),
             Exchange.Response.class);
     if (response.ignored()) {
       // A load balancer may send the repetition after PENDING_STATUS to another coordinator.
@@ -164,17 +180,17 @@ public final class CoordinatorClient {
   }
 
   public byte[] fetchSpecification(String campaignId) throws IOException, InterruptedException {
-    return sendRequest("GET", "work/" + formatCampaignPath(campaignId), new byte[0], READ_TIMEOUT);
+    return sendRequest("GET", "work/" + formatCampaignPath(campaignId), new byte[0], WORK_TIMEOUT);
   }
 
   /** Returns the encoded input of the merge {@code key}. */
   public byte[] fetchMergeInput(TaskKey key) throws IOException, InterruptedException {
-    return sendRequest("GET", "work/" + formatTaskPath("merges", key), new byte[0], READ_TIMEOUT);
+    return sendRequest("GET", "work/" + formatTaskPath("merges", key), new byte[0], WORK_TIMEOUT);
   }
 
   public byte[] fetchArtifact(String hash) throws IOException, InterruptedException {
     ArtifactTable.checkHash(hash);
-    byte[] content = sendRequest("GET", "work/artifacts/" + hash, new byte[0], READ_TIMEOUT);
+    byte[] content = sendRequest("GET", ARTIFACT_PATH + hash, new byte[0], WORK_TIMEOUT);
     if (!ArtifactTable.computeHash(content).equals(hash)) {
       throw new IOException("the content of artifact " + hash + " does not have that hash");
     }
@@ -210,7 +226,7 @@ public final class CoordinatorClient {
             "POST",
             "work/" + formatCampaignPath(campaignId) + "/artifacts",
             content,
-            TRANSFER_TIMEOUT),
+            WORK_TIMEOUT.plusSeconds(content.length >> 20)),
         String.class);
   }
 
@@ -283,6 +299,18 @@ public final class CoordinatorClient {
     return campaignId;
   }
 
+  /** Replaces the content of {@code file} with a backup of a replicated ledger, and returns it. */
+  public Path downloadBackup(Path file) throws IOException, InterruptedException {
+    try (OutputStream output = Files.newOutputStream(file)) {
+      sendRequest(
+          BACKUP_PATH,
+          0,
+          request ->
+              HttpTransfer.downloadFile(httpClient, request.build(), output, BACKUP_TIMEOUT));
+    }
+    return file;
+  }
+
   private static String formatCampaignPath(String campaignId) {
     return "campaigns/" + TaskKey.checkCampaignId(campaignId);
   }
@@ -296,12 +324,15 @@ public final class CoordinatorClient {
   }
 
   /**
-   * A body in the socket's buffer moves without visible progress. So {@code timeout} grows each
-   * time that every coordinator has exceeded it, by at most the time that {@code bodyBytes} take on
-   * the slowest uplink, or that an overloaded coordinator takes to read a request.
+   * Returns the timeout after {@code timeoutCount} consecutive ones. One failed coordinator
+   * explains only one. Further ones mean a body that moves unseen in the socket's buffer, or an
+   * overload, which the TLS handshake of each new attempt would worsen. The extension is at most
+   * the time that {@code bodyBytes} take on the slowest uplink, or that an overloaded coordinator
+   * takes to read a request.
    */
-  private Duration extendTimeout(Duration timeout, String path, int bodyBytes) {
-    int roundCount = timeoutCountsByPath.getOrDefault(path, 0) / urls.size();
+  public static Duration extendTimeout(
+      Duration timeout, int timeoutCount, int urlCount, int bodyBytes) {
+    int roundCount = urlCount == 1 ? timeoutCount : Math.max(0, timeoutCount - 1);
     return timeout.plusSeconds(
         Math.min(
             roundCount * timeout.toSeconds(),
@@ -318,6 +349,26 @@ public final class CoordinatorClient {
               + " bytes: the fleet's limit for one jar or other file is "
               + MAX_REQUEST_BYTES);
     }
+    return sendRequest(
+        path,
+        body.length,
+        request ->
+            HttpTransfer.sendRequest(
+                httpClient,
+                request,
+                method,
+                body,
+                extendTimeout(
+                    timeout, timeoutCountsByPath.getOrDefault(path, 0), urls.size(), body.length)));
+  }
+
+  private interface Transfer {
+    HttpTransfer.Response runTransfer(HttpRequest.Builder request)
+        throws ExecutionException, TimeoutException, InterruptedException;
+  }
+
+  private byte[] sendRequest(String path, int bodyBytes, Transfer transfer)
+      throws IOException, InterruptedException {
     int index = urlIndex.get();
     URI url = urls.get(Math.floorMod(index, urls.size()));
     HttpRequest.Builder request =
@@ -328,9 +379,7 @@ public final class CoordinatorClient {
     try {
       long startNanos = System.nanoTime();
       do {
-        response =
-            HttpTransfer.sendRequest(
-                httpClient, request, method, body, extendTimeout(timeout, path, body.length));
+        response = transfer.runTransfer(request);
       } while (response.status() == PENDING_STATUS
           && System.nanoTime() - startNanos < PENDING_TIMEOUT.toNanos());
       timeoutCountsByPath.remove(path);
@@ -362,7 +411,7 @@ public final class CoordinatorClient {
     // No coordinator answers an exchange with these, so they come from a proxy or a load balancer.
     if (path.equals(EXCHANGE_PATH) && status == 413) {
       throw new RequestTooLargeException(
-          "a proxy refused a request of " + body.length + " bytes: " + message);
+          "a proxy refused a request of " + bodyBytes + " bytes: " + message);
     }
     if (path.equals(EXCHANGE_PATH) && (status == 403 || status == 404)) {
       throw new IOException(message);

@@ -2,6 +2,9 @@ package io.crashpoint.fleet.protocol;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -10,15 +13,33 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 
 /** One request and its response. It times out when no byte moves, however long it takes in all. */
-final class HttpTransfer {
+public final class HttpTransfer {
   record Response(int status, byte[] body) {}
 
   private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream();
   private volatile long progressNanos = System.nanoTime();
 
   private HttpTransfer() {}
+
+  /** Appends the body to {@code file} if the status is 200; {@link Response#body} is then empty. */
+  static Response downloadFile(
+      HttpClient client, HttpRequest request, OutputStream file, Duration idleTimeout)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    HttpTransfer transfer = new HttpTransfer();
+    Consumer<byte[]> writer =
+        chunk -> {
+          transfer.recordProgress();
+          try {
+            file.write(chunk);
+          } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+          }
+        };
+    return transfer.runRequest(client, request, writer, idleTimeout);
+  }
 
   static Response sendRequest(
       HttpClient client,
@@ -28,20 +49,32 @@ final class HttpTransfer {
       Duration idleTimeout)
       throws ExecutionException, TimeoutException, InterruptedException {
     HttpTransfer transfer = new HttpTransfer();
+    return transfer.runRequest(
+        client,
+        request.method(method, createPublisher(body, transfer::recordProgress)).build(),
+        transfer::addChunk,
+        idleTimeout);
+  }
+
+  private Response runRequest(
+      HttpClient client, HttpRequest request, Consumer<byte[]> successBody, Duration idleTimeout)
+      throws ExecutionException, TimeoutException, InterruptedException {
     Future<HttpResponse<Void>> future =
         client.sendAsync(
-            request.method(method, transfer.createPublisher(body)).build(),
-            HttpResponse.BodyHandlers.ofByteArrayConsumer(
-                chunk -> chunk.ifPresent(transfer::addChunk)));
+            request,
+            head ->
+                HttpResponse.BodySubscribers.ofByteArrayConsumer(
+                    chunk ->
+                        chunk.ifPresent(head.statusCode() == 200 ? successBody : this::addChunk)));
     try {
-      return transfer.waitForResponse(future, idleTimeout);
+      return waitForResponse(future, idleTimeout);
     } finally {
       future.cancel(true);
     }
   }
 
   /** The HTTP client reads {@code body} only as fast as its socket accepts it. */
-  private HttpRequest.BodyPublisher createPublisher(byte[] body) {
+  public static HttpRequest.BodyPublisher createPublisher(byte[] body, Runnable onProgress) {
     if (body.length == 0) {
       return HttpRequest.BodyPublishers.noBody();
     }
@@ -51,15 +84,19 @@ final class HttpTransfer {
                 new ByteArrayInputStream(body) {
                   @Override
                   public synchronized int read(byte[] buffer, int offset, int length) {
-                    progressNanos = System.nanoTime();
+                    onProgress.run();
                     return super.read(buffer, offset, length);
                   }
                 }),
         body.length);
   }
 
-  private void addChunk(byte[] chunk) {
+  private void recordProgress() {
     progressNanos = System.nanoTime();
+  }
+
+  private void addChunk(byte[] chunk) {
+    recordProgress();
     responseBody.writeBytes(chunk);
   }
 

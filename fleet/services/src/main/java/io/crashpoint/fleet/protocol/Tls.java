@@ -14,9 +14,12 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Builds TLS contexts from PEM files. */
 public final class Tls {
@@ -38,6 +41,32 @@ public final class Tls {
    * keyFile}.
    */
   public static SSLContext createServerContext(Path certificateFile, Path keyFile) {
+    return createContext(createKeyManagers(certificateFile, keyFile), null);
+  }
+
+  /** Like {@link #createServerContext}, and trusts only a peer with that same certificate. */
+  public static SSLContext createPeerContext(Path certificateFile, Path keyFile) {
+    return createContext(
+        createKeyManagers(certificateFile, keyFile), createTrustManagers(certificateFile));
+  }
+
+  /** Returns a context that trusts only the certificates in {@code certificateFile}. */
+  static SSLContext createClientContext(Path certificateFile) {
+    return createContext(null, createTrustManagers(certificateFile));
+  }
+
+  private static SSLContext createContext(
+      KeyManager @Nullable [] keyManagers, TrustManager @Nullable [] trustManagers) {
+    try {
+      SSLContext context = SSLContext.getInstance("TLS");
+      context.init(keyManagers, trustManagers, null);
+      return context;
+    } catch (GeneralSecurityException exception) {
+      throw new IllegalStateException("every JDK provides TLS", exception);
+    }
+  }
+
+  private static KeyManager[] createKeyManagers(Path certificateFile, Path keyFile) {
     try {
       Certificate[] chain = readCertificates(certificateFile);
       byte[] encodedKey =
@@ -51,9 +80,7 @@ public final class Tls {
       KeyManagerFactory factory =
           KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
       factory.init(store, new char[0]);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(factory.getKeyManagers(), null, null);
-      return context;
+      return factory.getKeyManagers();
     } catch (GeneralSecurityException | IOException exception) {
       throw new IllegalArgumentException(
           "cannot use the PEM certificate "
@@ -66,8 +93,7 @@ public final class Tls {
     }
   }
 
-  /** Returns a context that trusts only the certificates in {@code certificateFile}. */
-  static SSLContext createClientContext(Path certificateFile) {
+  private static TrustManager[] createTrustManagers(Path certificateFile) {
     try {
       KeyStore store = createKeyStore();
       for (Certificate certificate : readCertificates(certificateFile)) {
@@ -76,9 +102,7 @@ public final class Tls {
       TrustManagerFactory factory =
           TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
       factory.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
+      return factory.getTrustManagers();
     } catch (GeneralSecurityException | IOException exception) {
       throw new IllegalArgumentException(
           "cannot read the PEM certificate " + certificateFile + ": " + exception, exception);

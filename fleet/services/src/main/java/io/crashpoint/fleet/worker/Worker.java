@@ -119,7 +119,7 @@ public final class Worker {
       }
       pool.recordLostContact();
       logFailure(exception);
-      Thread.sleep(ThreadLocalRandom.current().nextInt(50, 500));
+      Thread.sleep(ThreadLocalRandom.current().nextInt(50, 300));
       return null;
     }
   }

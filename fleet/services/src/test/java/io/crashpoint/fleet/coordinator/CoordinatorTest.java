@@ -372,6 +372,7 @@ final class CoordinatorTest {
             new CoordinatorSettings(
                 "127.0.0.1", 0, null, settings.submitterToken(), settings.workerToken()),
             ledger,
+            Replication.NONE,
             CHECKER_ID,
             RETENTION,
             MAX_EXCHANGE_COUNT * WorkRoutes.MIN_EXCHANGE_KIB);

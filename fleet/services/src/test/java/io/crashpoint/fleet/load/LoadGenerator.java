@@ -17,15 +17,20 @@ import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Submission;
 import io.crashpoint.task.TaskResult;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,10 +40,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /**
  * Submits a campaign, and plays its workers: they speak the real protocol, but sleep instead of
@@ -55,9 +62,12 @@ public final class LoadGenerator {
 
   private final String checkerId = CheckerId.computeId();
   private final AccessToken token = AccessToken.findInEnvironment();
-  private final HttpClient httpClient =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).executor(Runnable::run).build();
-  private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
+  private final Path certificateFile = Path.of(System.getenv("CRASHPOINT_CERTIFICATE"));
+  private final SSLContext tls = CoordinatorClient.createHttpClient(certificateFile).sslContext();
+  private final EventLoopGroup eventLoops =
+      new MultiThreadIoEventLoopGroup(
+          Runtime.getRuntime().availableProcessors(), NioIoHandler.newFactory());
+  private final AtomicLong longestIdleMillis = new AtomicLong();
   private final ExecutorService mergeThread = Executors.newSingleThreadExecutor();
   private final List<URI> urls;
   private final CoordinatorClient client;
@@ -70,12 +80,13 @@ public final class LoadGenerator {
     this.taskMillis = taskMillis;
     this.maxTaskCount = maxTaskCount;
     this.log = log;
-    client = new CoordinatorClient(urls, token, null, checkerId);
+    client = new CoordinatorClient(urls, token, certificateFile, checkerId);
   }
 
   /**
-   * The arguments are URLS WORKER_COUNT TASK_MILLIS TASK_COUNT LOG. Prints the campaign's id, and
-   * the number of merged outcomes.
+   * The arguments are URLS WORKER_COUNT TASK_MILLIS TASK_COUNT LOG IDLE_FILE. Prints the campaign's
+   * id, and the number of merged outcomes. Each second, IDLE_FILE gets the time, and the longest
+   * wait between two tasks of a worker that ended in it.
    */
   public static void main(String[] arguments) throws Exception {
     LoadGenerator generator =
@@ -86,9 +97,18 @@ public final class LoadGenerator {
             Path.of(arguments[4]));
     FleetHost host = new FleetHost(generator.client, Duration.ofMinutes(2), System.err::println);
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
-      generator.eventLoop.execute(generator.new LoadWorker(index)::sendRequest);
-      Thread.sleep(2);
+      LoadWorker worker = generator.new LoadWorker();
+      worker.eventLoop.execute(worker::sendRequest);
+      Thread.sleep(3);
     }
+    PrintStream idleFile = new PrintStream(arguments[5], StandardCharsets.UTF_8);
+    generator.eventLoops.scheduleAtFixedRate(
+        () ->
+            idleFile.println(
+                System.currentTimeMillis() + " " + generator.longestIdleMillis.getAndSet(0)),
+        0,
+        1,
+        TimeUnit.SECONDS);
     String id =
         host.submitCampaign(
             new Submission(
@@ -147,10 +167,19 @@ public final class LoadGenerator {
     }
   }
 
-  /** A worker with one thread. Only the event loop uses it. */
+  /** A worker with one thread. Only its event loop uses it. */
   private final class LoadWorker {
     private final String id = UUID.randomUUID().toString();
+    private final EventLoop eventLoop = eventLoops.next();
+    private final WorkerConnection connection =
+        new WorkerConnection(
+            eventLoop,
+            tls,
+            "Authorization: %s\r\n%s: %s\r\n"
+                .formatted(token.formatHeader(), CoordinatorClient.CHECKER_HEADER, checkerId));
+    private final List<URI> ownUrls = new ArrayList<>(urls);
     private int urlIndex;
+    private int timeoutCount;
     private long sequence;
     private boolean sending;
     private Future<?> nextRequest = CompletableFuture.completedFuture(null);
@@ -160,8 +189,8 @@ public final class LoadGenerator {
     private long startedAtMillis;
     private long elapsedMillis;
 
-    LoadWorker(int urlIndex) {
-      this.urlIndex = urlIndex;
+    LoadWorker() {
+      Collections.shuffle(ownUrls);
     }
 
     void sendRequest() {
@@ -186,29 +215,38 @@ public final class LoadGenerator {
     }
 
     private void postRequest(byte[] body) {
-      httpClient
-          .sendAsync(
-              HttpRequest.newBuilder(urls.get(urlIndex % urls.size()).resolve("/v1/work/exchange"))
-                  .timeout(Duration.ofSeconds(5))
-                  .header("Authorization", token.formatHeader())
-                  .header(CoordinatorClient.CHECKER_HEADER, checkerId)
-                  .POST(HttpRequest.BodyPublishers.ofByteArray(body))
-                  .build(),
-              HttpResponse.BodyHandlers.ofByteArray())
+      connection
+          .postExchange(
+              ownUrls.get(urlIndex % urls.size()),
+              body,
+              CoordinatorClient.extendTimeout(
+                  CoordinatorClient.WORK_TIMEOUT.plusSeconds(body.length >> 20),
+                  timeoutCount,
+                  urls.size(),
+                  body.length))
           .whenCompleteAsync(
               (response, failure) -> {
-                if (failure == null && response.statusCode() == CoordinatorClient.PENDING_STATUS) {
+                if (failure == null) {
+                  timeoutCount = 0;
+                } else if (failure.getCause() instanceof TimeoutException) {
+                  timeoutCount++;
+                }
+                if (failure == null && response.status() == CoordinatorClient.PENDING_STATUS) {
                   postRequest(body);
                   return;
                 }
                 sending = false;
-                if (failure == null && response.statusCode() == 200) {
+                if (failure == null && response.status() == 200) {
                   applyResponse(Codec.decodeValue(response.body(), Exchange.Response.class));
                 } else {
                   System.err.println(
-                      System.currentTimeMillis() + " " + (failure == null ? response : failure));
+                      System.currentTimeMillis()
+                          + " "
+                          + (failure == null
+                              ? new String(response.body(), StandardCharsets.UTF_8)
+                              : failure));
                   urlIndex++;
-                  scheduleRequest(ThreadLocalRandom.current().nextInt(50, 500));
+                  scheduleRequest(ThreadLocalRandom.current().nextInt(50, 300));
                 }
               },
               eventLoop);
@@ -219,6 +257,10 @@ public final class LoadGenerator {
     }
 
     private void applyResponse(Exchange.Response response) {
+      if (response.ignored()) {
+        scheduleRequest(ThreadLocalRandom.current().nextInt(50, 300));
+        return;
+      }
       for (CompletionOutcome outcome : response.outcomes()) {
         TaskKey key = completion.lease().getKey();
         completion = null;
@@ -250,6 +292,10 @@ public final class LoadGenerator {
 
     private void startTask(Lease started) {
       lease = started;
+      if (startedAtMillis > 0) {
+        longestIdleMillis.accumulateAndGet(
+            System.currentTimeMillis() - startedAtMillis - elapsedMillis, Math::max);
+      }
       startedAtMillis = System.currentTimeMillis();
       if (started.getKey().isMerge()) {
         CompletableFuture.supplyAsync(() -> runMerge(started), mergeThread)

@@ -1,0 +1,173 @@
+package io.crashpoint.ledger.replica;
+
+import io.crashpoint.ledger.ArtifactTable;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the files that rows name on every member. A majority has synced a file before a command
+ * names it, and each member fetches those that it lacks.
+ *
+ * <p>No clock decides when an unnamed file is deleted. A command applies only to the ledger version
+ * that it was computed from, so a push states the last version that may first name its file.
+ */
+public final class FileReplicator {
+  /** For how many versions a push stays valid. */
+  static final long RETAINED_VERSION_COUNT = 1_000;
+
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  private final Membership membership;
+  private final HashedFiles files;
+  private final ReplicaPeers peers;
+  private final Consumer<Throwable> failureHandler;
+
+  /** By hash, the version up to which a majority keeps a file that this member has pushed. */
+  private final Map<String, Long> pushedVersions = new ConcurrentHashMap<>();
+
+  /** By hash, the version up to which this member has promised to keep a file. */
+  private final Map<String, Long> retainedVersions = new HashMap<>();
+
+  private int backupCount;
+
+  FileReplicator(
+      Membership membership,
+      HashedFiles files,
+      ReplicaPeers peers,
+      Consumer<Throwable> failureHandler) {
+    this.membership = membership;
+    this.files = files;
+    this.peers = peers;
+    this.failureHandler = failureHandler;
+  }
+
+  public HashedFiles getFiles() {
+    return files;
+  }
+
+  /**
+   * Syncs a file, and keeps it until this member has applied a version after {@code
+   * retainedVersion}.
+   */
+  public void receiveFile(String hash, InputStream content, long retainedVersion)
+      throws IOException {
+    synchronized (this) {
+      retainedVersions.merge(ArtifactTable.checkHash(hash), retainedVersion, Math::max);
+    }
+    files.saveFile(hash, content);
+  }
+
+  /** Returns once a command that was computed from {@code version} may name the file. */
+  void replicateFile(String hash, byte[] content, long version, Leadership leadership)
+      throws IOException, InterruptedException {
+    if (pushedVersions.getOrDefault(hash, Long.MIN_VALUE) > version) {
+      return;
+    }
+    long retainedVersion = version + RETAINED_VERSION_COUNT;
+    BlockingQueue<Optional<Throwable>> answers = new LinkedBlockingQueue<>();
+    for (int peerId : membership.listPeerIds()) {
+      var unused =
+          peers
+              .pushFile(peerId, hash, content, retainedVersion)
+              .whenComplete((result, failure) -> answers.add(Optional.ofNullable(failure)));
+    }
+    try {
+      receiveFile(hash, new ByteArrayInputStream(content), retainedVersion);
+    } catch (IOException exception) {
+      // A leader that cannot write would fail every upload, and still keep its leadership.
+      failureHandler.accept(exception);
+      throw exception;
+    }
+    int minorityCount = membership.memberCount() / 2;
+    int failureCount = 0;
+    for (int copyCount = 1; copyCount <= minorityCount; ) {
+      if (leadership.end().isDone()) {
+        // A leader that is cut off would hold its workers until the pushes time out.
+        throw new IOException("the leader changed");
+      }
+      Optional<Throwable> failure = answers.poll(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+      if (failure == null) {
+        continue;
+      }
+      if (failure.isEmpty()) {
+        copyCount++;
+      } else if (++failureCount > minorityCount) {
+        throw new IOException("no majority has stored the file " + hash, failure.get());
+      }
+    }
+    pushedVersions.merge(hash, retainedVersion, Math::max);
+  }
+
+  /** Returns the content of a named file, from a peer if necessary. */
+  byte[] loadFile(String hash) throws IOException, InterruptedException {
+    byte[] content = files.readFile(hash);
+    if (content == null) {
+      content = peers.fetchFile(hash);
+      files.saveFile(hash, new ByteArrayInputStream(content));
+    }
+    return content;
+  }
+
+  /** Tries to fetch each missing file of {@code namedHashes}, and then throws the last failure. */
+  void fetchMissingFiles(Set<String> namedHashes) throws IOException, InterruptedException {
+    Set<String> presentHashes = files.listHashes();
+    IOException failure = null;
+    for (String hash : namedHashes) {
+      try {
+        if (!presentHashes.contains(hash)) {
+          loadFile(hash);
+        }
+      } catch (IOException exception) {
+        failure = exception;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /**
+   * Deletes the files that neither {@code named} nor a later version can need.
+   *
+   * @param startVersion a version that was current after this process started. It bounds the
+   *     promises of earlier processes.
+   */
+  void deleteUnnamedFiles(ReplicaState.NamedFiles named, long startVersion) throws IOException {
+    pushedVersions.values().removeIf(version -> version < named.version());
+    synchronized (this) {
+      retainedVersions.values().removeIf(version -> version < named.version());
+    }
+    if (named.version() <= startVersion + RETAINED_VERSION_COUNT) {
+      return;
+    }
+    for (String hash : files.listHashes()) {
+      synchronized (this) {
+        if (backupCount == 0
+            && !named.hashes().contains(hash)
+            && !retainedVersions.containsKey(hash)) {
+          Files.deleteIfExists(files.locateFile(hash));
+        }
+      }
+    }
+  }
+
+  /** No file is deleted until the matching {@link #endBackup}. */
+  synchronized void beginBackup() {
+    backupCount++;
+  }
+
+  synchronized void endBackup() {
+    backupCount--;
+  }
+}

@@ -1,0 +1,95 @@
+package io.crashpoint.ledger.replica;
+
+import io.crashpoint.launcher.AtomicFiles;
+import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.ArtifactTable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory of files, each named by the SHA-256 hash of its content. A file is written under a
+ * temporary name, verified, synced and then renamed, so no crash leaves a wrong file under a hash.
+ */
+public final class HashedFiles {
+  private static final String TEMPORARY_DIRECTORY = "partial";
+
+  private final Path directory;
+
+  /** Creates {@code directory} if necessary, and deletes what interrupted writes have left. */
+  HashedFiles(Path directory) throws IOException {
+    this.directory = directory;
+    PrivateDirectories.createEmptyDirectory(directory.resolve(TEMPORARY_DIRECTORY));
+    AtomicFiles.syncPath(directory.resolve(".."));
+  }
+
+  /** Returns the hashes of the files in {@code directory}, which may be on any file system. */
+  static Set<String> listHashes(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files
+          .map(file -> String.valueOf(file.getFileName()))
+          .filter(name -> !name.equals(TEMPORARY_DIRECTORY))
+          .collect(Collectors.toSet());
+    }
+  }
+
+  Set<String> listHashes() throws IOException {
+    return listHashes(directory);
+  }
+
+  public boolean hasFile(String hash) {
+    return Files.exists(locateFile(hash));
+  }
+
+  /** Returns the path of the file {@code hash}, whether or not it exists. */
+  Path locateFile(String hash) {
+    return directory.resolve(ArtifactTable.checkHash(hash));
+  }
+
+  /** Returns once {@code content} is durable; throws if it does not have the hash {@code hash}. */
+  void saveFile(String hash, InputStream content) throws IOException {
+    Path temporaryFile = Files.createTempFile(directory.resolve(TEMPORARY_DIRECTORY), hash, "");
+    try {
+      MessageDigest digest = ArtifactTable.createDigest();
+      try (OutputStream output = Files.newOutputStream(temporaryFile)) {
+        new DigestInputStream(content, digest).transferTo(output);
+      }
+      if (!HexFormat.of().formatHex(digest.digest()).equals(hash)) {
+        throw new IOException("the content of the file " + hash + " does not have that hash");
+      }
+      AtomicFiles.syncPath(temporaryFile);
+      Files.move(temporaryFile, locateFile(hash), StandardCopyOption.ATOMIC_MOVE);
+      AtomicFiles.syncPath(directory);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  /** Returns null if the file is missing. A damaged one is deleted, so that it is fetched again. */
+  public byte @Nullable [] readFile(String hash) throws IOException {
+    byte[] content;
+    try {
+      content = Files.readAllBytes(locateFile(hash));
+    } catch (NoSuchFileException missing) {
+      return null;
+    }
+    if (ArtifactTable.computeHash(content).equals(hash)) {
+      return content;
+    }
+    LoggerFactory.getLogger(HashedFiles.class).warn("deleting the damaged {}", locateFile(hash));
+    Files.deleteIfExists(locateFile(hash));
+    return null;
+  }
+}

@@ -1,0 +1,205 @@
+package io.crashpoint.ledger.replica;
+
+import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.LedgerImport;
+import io.crashpoint.raft.NodeSet;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.admin.Backups;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Deflater;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipException;
+import java.util.zip.ZipFile;
+import java.util.zip.ZipOutputStream;
+
+/**
+ * Creates the directories of a new cluster. A backup is a ZIP file with the Raft library's backup
+ * and the files that its rows name.
+ */
+public final class LedgerBackups {
+  private static final String LOG_ENTRY = "ledger.backup";
+
+  private final List<Path> directories;
+  private final Path temporaryDirectory;
+  private final UUID clusterId;
+
+  /**
+   * Prepares to fill {@code directories}, one for each member, which must not exist.
+   *
+   * @param temporaryDirectory an empty directory with space for the ledger
+   * @param clusterId an id that no cluster has had
+   */
+  public LedgerBackups(List<Path> directories, Path temporaryDirectory, UUID clusterId) {
+    this.directories = directories;
+    this.temporaryDirectory = temporaryDirectory;
+    this.clusterId = clusterId;
+  }
+
+  /** Ends the archive only on success, so that an incomplete one has no central directory. */
+  static void writeArchive(
+      InputStream log, Set<String> hashes, FileReplicator files, OutputStream output)
+      throws IOException, InterruptedException {
+    ZipOutputStream archive = new ZipOutputStream(new BufferedOutputStream(output, 64 << 10));
+    archive.setLevel(Deflater.NO_COMPRESSION);
+    archive.putNextEntry(new ZipEntry(LOG_ENTRY));
+    log.transferTo(archive);
+    archive.putNextEntry(new ZipEntry(ReplicatedDatabase.FILE_DIRECTORY + "/"));
+    for (String hash : hashes) {
+      archive.putNextEntry(new ZipEntry(ReplicatedDatabase.FILE_DIRECTORY + "/" + hash));
+      archive.write(files.loadFile(hash));
+    }
+    archive.close();
+  }
+
+  /** Reads all of {@code archive}, and throws if it is truncated or damaged. */
+  public static void verifyArchive(Path archive) throws IOException {
+    try (ZipFile zip = new ZipFile(archive.toFile())) {
+      for (ZipEntry entry : Collections.list(zip.entries())) {
+        try (CheckedInputStream input =
+            new CheckedInputStream(zip.getInputStream(entry), new CRC32())) {
+          input.transferTo(OutputStream.nullOutputStream());
+          if (input.getChecksum().getValue() != entry.getCrc()) {
+            throw new ZipException("the entry " + entry + " has a wrong checksum");
+          }
+        }
+      }
+      if (zip.getEntry(LOG_ENTRY) == null) {
+        throw new ZipException("it has no entry " + LOG_ENTRY);
+      }
+    } catch (ZipException exception) {
+      throw new IOException(
+          archive + " is no complete backup of a ledger: " + exception.getMessage(), exception);
+    }
+  }
+
+  /** Creates an empty ledger. */
+  public void formatDirectories() throws IOException {
+    for (int memberId = 0; memberId < directories.size(); memberId++) {
+      RaftNode.formatStorage(clusterId, memberId, createRaftDirectory(memberId), getVoters());
+      copyFiles(List.of(), directories.get(memberId));
+    }
+  }
+
+  /** Restores a backup that {@link ReplicatedDatabase#writeBackup} wrote. */
+  public void restoreArchive(Path archive) throws IOException {
+    verifyArchive(archive);
+    try (FileSystem zip = FileSystems.newFileSystem(archive);
+        InputStream log = Files.newInputStream(zip.getPath(LOG_ENTRY))) {
+      Backups.saveBackup(log, temporaryDirectory.resolve(LOG_ENTRY));
+      restoreMembers(List.of(zip.getPath("/")));
+    }
+  }
+
+  /** Restores the newest history in the directories of stopped replicas, which stay unchanged. */
+  public void restoreDirectories(List<Path> sources) throws IOException {
+    Backups.exportDirectories(
+        sources.stream().map(source -> source.resolve(ReplicatedDatabase.RAFT_DIRECTORY)).toList(),
+        temporaryDirectory.resolve(LOG_ENTRY));
+    restoreMembers(sources);
+  }
+
+  /** Copies and migrates the SQLite or PostgreSQL ledger at {@code url}, which stays unchanged. */
+  public void importDatabase(String url) throws IOException, InterruptedException {
+    Path directory = temporaryDirectory.resolve("imported");
+    UUID temporaryId = UUID.randomUUID();
+    new LedgerBackups(List.of(directory), temporaryDirectory, temporaryId).formatDirectories();
+    try (ReplicatedDatabase target = openOnlyReplica(temporaryId, directory)) {
+      LedgerImport.copyLedger(url, target);
+      target.takeSnapshot().join();
+    }
+    restoreDirectories(List.of(directory));
+  }
+
+  /** Starts the replica of a cluster of one, and returns once it leads. */
+  private static ReplicatedDatabase openOnlyReplica(UUID clusterId, Path directory)
+      throws IOException, InterruptedException {
+    ReplicatedDatabase database =
+        new ReplicatedDatabase(
+            new Membership(clusterId, 0, 1), directory, message -> {}, new NoPeers());
+    while (database.getLeadership().leaderId() != 0) {
+      if (database.getFailure().isDone()) {
+        database.close();
+        throw new IOException("cannot open " + directory, database.getFailure().join());
+      }
+      Thread.sleep(10);
+    }
+    return database;
+  }
+
+  private void restoreMembers(List<Path> sources) throws IOException {
+    for (int memberId = 0; memberId < directories.size(); memberId++) {
+      Backups.restoreBackup(
+          temporaryDirectory.resolve(LOG_ENTRY),
+          clusterId,
+          memberId,
+          createRaftDirectory(memberId),
+          getVoters());
+      copyFiles(sources, directories.get(memberId));
+    }
+  }
+
+  /** A file that is damaged in one source is taken from another. */
+  private static void copyFiles(List<Path> sources, Path directory) throws IOException {
+    HashedFiles files = new HashedFiles(directory.resolve(ReplicatedDatabase.FILE_DIRECTORY));
+    Map<String, IOException> failures = new HashMap<>();
+    for (Path source : sources) {
+      Path fileDirectory = source.resolve(ReplicatedDatabase.FILE_DIRECTORY);
+      for (String hash : HashedFiles.listHashes(fileDirectory)) {
+        if (!files.hasFile(hash)) {
+          try (InputStream content = Files.newInputStream(fileDirectory.resolve(hash))) {
+            files.saveFile(hash, content);
+            failures.remove(hash);
+          } catch (IOException exception) {
+            failures.put(hash, exception);
+          }
+        }
+      }
+    }
+    if (!failures.isEmpty()) {
+      throw failures.values().iterator().next();
+    }
+  }
+
+  private Path createRaftDirectory(int memberId) throws IOException {
+    return PrivateDirectories.createDirectory(directories.get(memberId))
+        .resolve(ReplicatedDatabase.RAFT_DIRECTORY);
+  }
+
+  private NodeSet getVoters() {
+    return new Membership(clusterId, 0, directories.size()).getVoters();
+  }
+
+  private static final class NoPeers implements ReplicaPeers {
+    @Override
+    public CompletableFuture<?> pushFile(
+        int memberId, String hash, byte[] content, long retainedVersion) {
+      throw new IllegalArgumentException("there is no member " + memberId);
+    }
+
+    @Override
+    public byte[] fetchFile(String hash) throws IOException {
+      throw new IOException("the only replica lacks the file " + hash);
+    }
+
+    @Override
+    public long fetchVersion(int memberId) {
+      throw new IllegalArgumentException("there is no member " + memberId);
+    }
+  }
+}

@@ -1,0 +1,340 @@
+package io.crashpoint.ledger.replica;
+
+import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.SqliteDatabase;
+import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.SnapshotMetadata;
+import io.crashpoint.raft.StateMachine;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state machine: a SQLite file that is never synced, because each start rebuilds it.
+ *
+ * <p>The leader's transaction stays open until its command is applied, which then only commits it.
+ * Any other use of the connection rolls it back first, and the command is replayed as on a
+ * follower.
+ *
+ * <p>Commits go to SQLite's write-ahead log, and only a checkpoint changes the database file. So
+ * that file is a snapshot for as long as there is no checkpoint.
+ */
+final class ReplicaState implements StateMachine {
+  private static final int SNAPSHOT_FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int COMMITS_PER_CHECKPOINT = 32;
+  private static final long MIN_LOG_BYTES = 32 << 20;
+
+  /** The Raft library keeps the entries since the last snapshot on the heap. */
+  private static final long MAX_LOG_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  /** A transaction that has run on {@code baseVersion}. It has no commands if it only read. */
+  record Prepared<T>(T value, long baseVersion, List<ReplicaCommand> commands) {}
+
+  /** The files that the rows of {@code version} name. */
+  record NamedFiles(long version, Set<String> hashes) {}
+
+  private final Path file;
+  private final Runnable snapshotRequest;
+  private final SecureRandom random = new SecureRandom();
+  private Connection connection;
+  private Transaction statements;
+  private @Nullable Long openTransactionId;
+
+  /** The number of transactions that have been applied. Only the apply executor writes it. */
+  private long version;
+
+  private long logBytes;
+  private @Nullable FileChannel snapshotChannel;
+
+  /** Empties {@code directory}. Calls {@code snapshotRequest} when the log has grown long. */
+  ReplicaState(Path directory, Runnable snapshotRequest) throws IOException, SQLException {
+    file = PrivateDirectories.createEmptyDirectory(directory).resolve("ledger.db");
+    this.snapshotRequest = snapshotRequest;
+    connection = openConnection(file);
+    statements = SqliteDatabase.createTransaction(connection, Transaction.Interceptor.NONE);
+    statements.executeUpdate(
+        "CREATE TABLE command_part (transaction_id BIGINT, part_index INTEGER, content BLOB)");
+  }
+
+  private static Connection openConnection(Path file) throws SQLException {
+    Connection connection = SqliteDatabase.openConnection("jdbc:sqlite:" + file.toUri());
+    try (Statement statement = connection.createStatement()) {
+      for (String pragma :
+          List.of(
+              "locking_mode = EXCLUSIVE",
+              "synchronous = OFF",
+              // Otherwise every later snapshot would have the ledger's peak size.
+              "auto_vacuum = FULL",
+              "journal_mode = WAL",
+              "wal_autocheckpoint = 0",
+              "journal_size_limit = 67108864",
+              "cache_size = -65536",
+              "temp_store = MEMORY")) {
+        statement.execute("PRAGMA " + pragma);
+      }
+    }
+    return connection;
+  }
+
+  /** Runs {@code work}, whose changes nothing else sees until its commands are applied. */
+  synchronized <T> Prepared<T> prepareTransaction(Database.Work<T> work, UpdateRecorder recorder)
+      throws SQLException {
+    long transactionId = random.nextLong();
+    beginTransaction(transactionId);
+    long startRowCount = countChangedRows();
+    long schemaVersion = queryNumber("PRAGMA schema_version");
+    Transaction transaction = SqliteDatabase.createTransaction(connection, recorder);
+    T value = work.runStatements(transaction);
+    if (queryNumber("PRAGMA schema_version") != schemaVersion) {
+      for (ByteColumn column : listByteColumns()) {
+        transaction.executeUpdate(column.formatIndexStatement());
+      }
+    }
+    return new Prepared<>(
+        value,
+        version,
+        recorder.updates.isEmpty()
+            ? List.of()
+            : ReplicaCommand.splitChanges(
+                transactionId,
+                version,
+                new ReplicaCommand.Changes(recorder.updates, countChangedRows() - startRowCount)));
+  }
+
+  private void beginTransaction(long transactionId) throws SQLException {
+    rollBackTransaction();
+    statements.executeUpdate("BEGIN");
+    openTransactionId = transactionId;
+  }
+
+  private void rollBackTransaction() throws SQLException {
+    if (openTransactionId != null) {
+      openTransactionId = null;
+      statements.executeUpdate("ROLLBACK");
+    }
+  }
+
+  /** Returns one byte if the command completed its transaction, and none otherwise. */
+  @Override
+  public synchronized byte[] applyCommand(LogEntry.Command entry) {
+    ReplicaCommand command = Codec.decodeValue(entry.payload(), ReplicaCommand.class);
+    try {
+      logBytes += entry.payload().length;
+      if (logBytes > Math.min(MAX_LOG_BYTES, Math.max(MIN_LOG_BYTES, Files.size(file)))) {
+        logBytes = 0;
+        snapshotRequest.run();
+      }
+      if (command.baseVersion() != version) {
+        return new byte[0];
+      }
+      if (command.partCount() > 1) {
+        return applyPart(command);
+      }
+      if (!Objects.equals(openTransactionId, command.transactionId())) {
+        replayChanges(command.transactionId(), command.part());
+      }
+      return commitTransaction();
+    } catch (SQLException | IOException exception) {
+      throw new IllegalStateException("cannot apply entry " + entry.index(), exception);
+    }
+  }
+
+  /** Parts wait in a table, so that a snapshot between two of them holds the first. */
+  private byte[] applyPart(ReplicaCommand command) throws SQLException {
+    rollBackTransaction();
+    statements.executeUpdate(
+        "INSERT INTO command_part VALUES (?, ?, ?)",
+        command.transactionId(),
+        command.partIndex(),
+        command.part());
+    if (command.partIndex() < command.partCount() - 1) {
+      return new byte[0];
+    }
+    ByteArrayOutputStream changes = new ByteArrayOutputStream();
+    statements.visitRows(
+        "SELECT content FROM command_part WHERE transaction_id = ? ORDER BY part_index",
+        1,
+        row -> changes.writeBytes(row.getBytes(1)),
+        command.transactionId());
+    replayChanges(command.transactionId(), changes.toByteArray());
+    return commitTransaction();
+  }
+
+  private void replayChanges(long transactionId, byte[] encodedChanges) throws SQLException {
+    ReplicaCommand.Changes changes =
+        Codec.decodeValue(encodedChanges, ReplicaCommand.Changes.class);
+    beginTransaction(transactionId);
+    long startRowCount = countChangedRows();
+    for (ReplicaCommand.Update update : changes.updates()) {
+      if (update.rows().size() == 1) {
+        statements.executeUpdate(update.sql(), update.rows().get(0));
+      } else {
+        statements.executeBatch(update.sql(), update.rows());
+      }
+    }
+    long changedRowCount = countChangedRows() - startRowCount;
+    if (changedRowCount != changes.changedRowCount()) {
+      throw new SQLException(
+          "this replica has diverged: the transaction changed "
+              + changedRowCount
+              + " rows, and "
+              + changes.changedRowCount()
+              + " on the leader");
+    }
+  }
+
+  private byte[] commitTransaction() throws SQLException {
+    statements.executeUpdate("DELETE FROM command_part WHERE TRUE");
+    statements.executeUpdate("COMMIT");
+    openTransactionId = null;
+    version++;
+    if (version % COMMITS_PER_CHECKPOINT == 0
+        && (snapshotChannel == null || !snapshotChannel.isOpen())) {
+      writeCheckpoint();
+    }
+    return new byte[1];
+  }
+
+  private void writeCheckpoint() throws SQLException {
+    if (queryNumber("PRAGMA wal_checkpoint(RESTART)") != 0) {
+      throw new SQLException("the checkpoint of " + file + " is incomplete");
+    }
+  }
+
+  private long countChangedRows() throws SQLException {
+    return queryNumber("SELECT total_changes()");
+  }
+
+  private long queryNumber(String sql) throws SQLException {
+    return statements.queryFirst(sql, row -> row.getLong(1)).orElseThrow();
+  }
+
+  /** A column that may hold names of files. A partial index lists them. */
+  private record ByteColumn(String table, String name) {
+    String formatIndexStatement() {
+      return "CREATE INDEX IF NOT EXISTS %1$s_%2$s_file ON %1$s (%2$s) WHERE typeof(%2$s) = 'text'"
+          .formatted(table, name);
+    }
+
+    String formatNameQuery() {
+      return "SELECT %2$s FROM %1$s WHERE typeof(%2$s) = 'text'".formatted(table, name);
+    }
+  }
+
+  private List<ByteColumn> listByteColumns() throws SQLException {
+    return statements.queryRows(
+        "SELECT tables.name, columns.name FROM sqlite_schema tables, pragma_table_info(tables.name) columns WHERE tables.type = 'table' AND columns.type = 'BYTEA' ORDER BY 1, 2",
+        row -> new ByteColumn(row.getString(1), row.getString(2)));
+  }
+
+  synchronized NamedFiles listNamedFiles() throws SQLException {
+    rollBackTransaction();
+    Set<String> hashes = new HashSet<>();
+    for (ByteColumn column : listByteColumns()) {
+      hashes.addAll(
+          statements.queryRows(
+              column.formatNameQuery(),
+              row -> row.getString(1).substring(UpdateRecorder.NAME_PREFIX.length())));
+    }
+    return new NamedFiles(version, hashes);
+  }
+
+  @Override
+  public byte[] executeQuery(byte[] query) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(version).array();
+  }
+
+  @Override
+  public synchronized SnapshotSource captureSnapshot() {
+    try {
+      rollBackTransaction();
+      writeCheckpoint();
+      FileChannel channel = FileChannel.open(file);
+      snapshotChannel = channel;
+      logBytes = 0;
+      ByteBuffer header =
+          ByteBuffer.allocate(HEADER_BYTES).putInt(SNAPSHOT_FORMAT_VERSION).putLong(version).flip();
+      return buffer -> {
+        if (header.hasRemaining()) {
+          buffer.put(header.get());
+          return 1;
+        }
+        int byteCount = channel.read(buffer);
+        if (byteCount < 0) {
+          channel.close();
+        }
+        return byteCount;
+      };
+    } catch (SQLException | IOException exception) {
+      throw new IllegalStateException("cannot capture " + file, exception);
+    }
+  }
+
+  @Override
+  public SnapshotSink beginRestore(SnapshotMetadata metadata) {
+    Path receivedFile = file.resolveSibling("received.db");
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    return new SnapshotSink() {
+      @Override
+      public void writeBytes(ByteBuffer buffer) throws IOException {
+        while (header.hasRemaining() && buffer.hasRemaining()) {
+          header.put(buffer.get());
+        }
+        try (FileChannel channel =
+            FileChannel.open(receivedFile, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
+          while (buffer.hasRemaining()) {
+            channel.write(buffer);
+          }
+        }
+      }
+
+      @Override
+      public void finishRestore() throws IOException {
+        if (header.hasRemaining() || header.getInt(0) != SNAPSHOT_FORMAT_VERSION) {
+          throw new IOException(
+              "the snapshot is no ledger of format version " + SNAPSHOT_FORMAT_VERSION);
+        }
+        replaceFile(receivedFile, header.getLong(Integer.BYTES));
+      }
+    };
+  }
+
+  /** This may change a captured snapshot, which the library then discards as superseded. */
+  private synchronized void replaceFile(Path receivedFile, long receivedVersion)
+      throws IOException {
+    try {
+      connection.close();
+      openTransactionId = null;
+      Files.deleteIfExists(Path.of(file + "-wal"));
+      Files.move(receivedFile, file, StandardCopyOption.ATOMIC_MOVE);
+      connection = openConnection(file);
+      statements = SqliteDatabase.createTransaction(connection, Transaction.Interceptor.NONE);
+      version = receivedVersion;
+      logBytes = 0;
+    } catch (SQLException exception) {
+      throw new IOException("cannot open the restored " + file, exception);
+    }
+  }
+
+  synchronized void closeConnection() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,311 @@
+package io.crashpoint.ledger.replica;
+
+import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.LedgerException;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.raft.Message;
+import io.crashpoint.raft.RaftEnvironment;
+import io.crashpoint.raft.RaftNode;
+import io.crashpoint.raft.RaftSettings;
+import io.crashpoint.raft.SnapshotMetadata;
+import io.crashpoint.raft.Transport;
+import io.crashpoint.transport.SerialExecutor;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.sqlite.SQLiteErrorCode;
+import org.sqlite.SQLiteException;
+
+/**
+ * One member's copy of the ledger. Only the leader runs transactions, one at a time. It proposes
+ * their updates, so a follower repeats no query and reads no clock.
+ */
+public final class ReplicatedDatabase implements Database {
+  static final String RAFT_DIRECTORY = "raft";
+  static final String FILE_DIRECTORY = "files";
+
+  private static final RaftSettings SETTINGS = RaftSettings.DEFAULTS.withTimeouts(100, 800);
+  private static final long REQUEST_TIMEOUT_SECONDS = 10;
+  private static final long SNAPSHOT_TIMEOUT_SECONDS = 3_600;
+
+  /** The errors of this machine. Those of a statement would be the same on every member. */
+  private static final Set<Integer> STORAGE_ERROR_CODES =
+      Set.of(
+          SQLiteErrorCode.SQLITE_FULL.code,
+          SQLiteErrorCode.SQLITE_IOERR.code,
+          SQLiteErrorCode.SQLITE_CORRUPT.code,
+          SQLiteErrorCode.SQLITE_READONLY.code,
+          SQLiteErrorCode.SQLITE_NOMEM.code);
+
+  private final Membership membership;
+  private final Path directory;
+  private final ReplicaPeers peers;
+  private final FileChannel lockChannel;
+  private final ReplicaListener listener = new ReplicaListener();
+  private final FileReplicator files;
+  private final ReplicaState state;
+  private final List<SerialExecutor> executors;
+  private final RaftNode node;
+  private final ReentrantLock transactionLock = new ReentrantLock(true);
+
+  /** The leader's version at some time after this replica started; -1 until it is known. */
+  private long startVersion = -1;
+
+  private volatile boolean caughtUp;
+
+  /** Starts to recover {@code directory}. An empty one counts as a lost disk. */
+  public ReplicatedDatabase(
+      Membership membership, Path directory, Transport transport, ReplicaPeers peers)
+      throws IOException {
+    this.membership = membership;
+    this.directory = PrivateDirectories.createDirectory(directory);
+    this.peers = peers;
+    lockChannel =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockChannel.tryLock() == null) {
+      lockChannel.close();
+      throw new IllegalArgumentException(directory + " is in use by another coordinator");
+    }
+    Consumer<Throwable> failureHandler = listener.failure::complete;
+    files =
+        new FileReplicator(
+            membership, new HashedFiles(directory.resolve(FILE_DIRECTORY)), peers, failureHandler);
+    try {
+      state = new ReplicaState(directory.resolve("state"), this::requestSnapshot);
+    } catch (SQLException exception) {
+      throw new LedgerException(directory.toString(), exception);
+    }
+    executors =
+        Stream.of("protocol", "log", "snapshot", "apply")
+            .map(name -> new SerialExecutor("raft-" + name, failureHandler))
+            .toList();
+    // Recovery may request a snapshot before this assignment.
+    synchronized (this) {
+      node =
+          RaftNode.startNode(
+              membership.clusterId(),
+              membership.memberId(),
+              directory.resolve(RAFT_DIRECTORY),
+              // An only member has no other leader to wait for.
+              membership.memberCount() == 1 ? SETTINGS.withTimeouts(20, 50) : SETTINGS,
+              new RaftEnvironment(
+                  executors.get(0),
+                  executors.get(1),
+                  executors.get(2),
+                  executors.get(3),
+                  () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+                  new SecureRandom(),
+                  transport),
+              state,
+              listener);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed snapshot stops the node.
+  private void requestSnapshot() {
+    takeSnapshot();
+  }
+
+  synchronized CompletableFuture<SnapshotMetadata> takeSnapshot() {
+    return node.takeSnapshot();
+  }
+
+  public void receiveMessage(Message message) {
+    node.receiveMessage(message);
+  }
+
+  public Membership getMembership() {
+    return membership;
+  }
+
+  public FileReplicator getFileReplicator() {
+    return files;
+  }
+
+  public Leadership getLeadership() {
+    return listener.leadership;
+  }
+
+  /** Completes when this replica has stopped because of a fault of its own, such as a full disk. */
+  public CompletableFuture<Throwable> getFailure() {
+    return listener.failure;
+  }
+
+  /** Returns whether the cluster can rely on this replica's log and files in place of another's. */
+  public boolean isReady() {
+    return caughtUp && listener.confirmed;
+  }
+
+  @Override
+  public String getLockQuery() {
+    return "SELECT 1";
+  }
+
+  /** Returns once this replica has applied every acknowledged transaction. Leader only. */
+  public long queryVersion() {
+    return callLedger(
+        () -> ByteBuffer.wrap(waitForResult(node.executeQuery(new byte[0]))).getLong());
+  }
+
+  @Override
+  public <T> T runTransaction(Work<T> work) {
+    // A former leader must not answer from its stale tables, not even with an exception of work.
+    Leadership leadership = getLeadership();
+    queryVersion();
+    transactionLock.lock();
+    try {
+      return callLedger(() -> replicateTransaction(work, leadership));
+    } finally {
+      transactionLock.unlock();
+    }
+  }
+
+  private <T> T replicateTransaction(Work<T> work, Leadership leadership)
+      throws SQLException, IOException, InterruptedException {
+    UpdateRecorder recorder = new UpdateRecorder(files);
+    ReplicaState.Prepared<T> prepared = state.prepareTransaction(work, recorder);
+    for (Map.Entry<String, byte[]> file : recorder.newFiles.entrySet()) {
+      files.replicateFile(file.getKey(), file.getValue(), prepared.baseVersion(), leadership);
+    }
+    boolean committed = true;
+    for (ReplicaCommand command : prepared.commands()) {
+      committed = waitForResult(node.proposeCommand(Codec.encodeValue(command))).length > 0;
+    }
+    if (!committed) {
+      throw new IOException("another transaction has changed version " + prepared.baseVersion());
+    }
+    return prepared.value();
+  }
+
+  @Override
+  public void stageValue(String hash, byte[] content) {
+    if (content.length >= UpdateRecorder.MIN_FILE_BYTES) {
+      callLedger(
+          () -> {
+            Leadership leadership = getLeadership();
+            files.replicateFile(hash, content, queryVersion(), leadership);
+            return hash;
+          });
+    }
+  }
+
+  @Override
+  public Optional<byte[]> findLocalValue(String hash) {
+    return callLedger(() -> Optional.ofNullable(files.getFiles().readFile(hash)));
+  }
+
+  /** Fetches missing files, and deletes obsolete ones. One thread must call this periodically. */
+  public void synchronizeFiles() {
+    callLedger(
+        () -> {
+          if (startVersion < 0) {
+            int leaderId = getLeadership().leaderId();
+            if (leaderId == RaftNode.NO_NODE) {
+              return false;
+            }
+            startVersion =
+                leaderId == membership.memberId() ? queryVersion() : peers.fetchVersion(leaderId);
+          }
+          ReplicaState.NamedFiles named = state.listNamedFiles();
+          if (named.version() < startVersion) {
+            return false;
+          }
+          files.deleteUnnamedFiles(named, startVersion);
+          files.fetchMissingFiles(named.hashes());
+          caughtUp = true;
+          return true;
+        });
+  }
+
+  /** Writes a backup that holds every acknowledged transaction, and its files. Leader only. */
+  public void writeBackup(OutputStream output) {
+    files.beginBackup();
+    try {
+      callLedger(
+          () -> {
+            Leadership leadership = getLeadership();
+            queryVersion();
+            files.fetchMissingFiles(state.listNamedFiles().hashes());
+            try (InputStream log = waitForResult(node.openBackup(), SNAPSHOT_TIMEOUT_SECONDS)) {
+              // While this member leads, it holds each file that a new row names.
+              if (leadership.end().isDone()) {
+                throw new IOException("the leader changed during the backup");
+              }
+              LedgerBackups.writeArchive(log, files.getFiles().listHashes(), files, output);
+            }
+            return true;
+          });
+    } finally {
+      files.endBackup();
+    }
+  }
+
+  private static <T> T waitForResult(CompletableFuture<T> future)
+      throws IOException, InterruptedException {
+    return waitForResult(future, REQUEST_TIMEOUT_SECONDS);
+  }
+
+  private static <T> T waitForResult(CompletableFuture<T> future, long timeoutSeconds)
+      throws IOException, InterruptedException {
+    try {
+      return future.get(timeoutSeconds, TimeUnit.SECONDS);
+    } catch (ExecutionException exception) {
+      throw new IOException(Objects.requireNonNull(exception.getCause()).getMessage());
+    } catch (TimeoutException exception) {
+      throw new IOException("no majority answered within " + timeoutSeconds + " s");
+    }
+  }
+
+  private interface LedgerCall<T> {
+    T callLedger() throws SQLException, IOException, InterruptedException;
+  }
+
+  private <T> T callLedger(LedgerCall<T> call) {
+    try {
+      return call.callLedger();
+    } catch (SQLException | IOException | InterruptedException exception) {
+      if (exception instanceof SQLiteException failure
+          && STORAGE_ERROR_CODES.contains(failure.getErrorCode())) {
+        listener.failure.complete(failure);
+      }
+      if (exception instanceof InterruptedException) {
+        Thread.currentThread().interrupt();
+      }
+      throw new LedgerException("replica " + membership.memberId(), exception);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!lockChannel.isOpen()) {
+      return;
+    }
+    try (lockChannel) {
+      node.stopNode().join();
+      executors.forEach(SerialExecutor::stopThread);
+      state.closeConnection();
+    } catch (SQLException | IOException exception) {
+      throw new LedgerException(directory.toString(), exception);
+    }
+  }
+}

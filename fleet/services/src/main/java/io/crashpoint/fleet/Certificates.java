@@ -1,0 +1,64 @@
+package io.crashpoint.fleet;
+
+import io.crashpoint.launcher.AtomicFiles;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Generates self-signed certificates with the JDK's keytool, since the JDK has no API for that. */
+final class Certificates {
+  /** Protects only a temporary file in a private directory. */
+  private static final String PASSWORD = "temporary";
+
+  private static final String ALIAS = "crashpoint";
+
+  private Certificates() {}
+
+  /** Writes a PEM certificate for {@code hosts}, and its PKCS #8 key. */
+  static void createCertificate(Path certificateFile, Path keyFile, List<String> hosts)
+      throws IOException, InterruptedException {
+    Path storeFile = Path.of(keyFile + ".p12");
+    Files.deleteIfExists(storeFile);
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1"));
+    // The earlier start lets a machine whose clock is behind accept the certificate.
+    command.addAll(List.of("-startdate", "-7d", "-validity", "7300", "-dname", "O=Crashpoint"));
+    command.addAll(List.of("-alias", ALIAS, "-storetype", "PKCS12", "-storepass", PASSWORD));
+    command.addAll(List.of("-keystore", storeFile.toAbsolutePath().toString(), "-ext"));
+    command.add(
+        hosts.stream()
+            .distinct()
+            .map(host -> (host.matches("[0-9.]+") ? "IP:" : "DNS:") + host)
+            .collect(Collectors.joining(",", "SAN=", "")));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    try {
+      if (process.waitFor() != 0) {
+        throw new IOException("cannot create a certificate for " + hosts + ": " + output.strip());
+      }
+      KeyStore store = KeyStore.getInstance(storeFile.toFile(), PASSWORD.toCharArray());
+      writePem(keyFile, "PRIVATE KEY", store.getKey(ALIAS, PASSWORD.toCharArray()).getEncoded());
+      writePem(certificateFile, "CERTIFICATE", store.getCertificate(ALIAS).getEncoded());
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("cannot read " + storeFile, exception);
+    } finally {
+      Files.deleteIfExists(storeFile);
+    }
+  }
+
+  private static void writePem(Path file, String label, byte[] content) throws IOException {
+    AtomicFiles.replaceFile(
+        file,
+        "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
+            .formatted(
+                label, Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content)));
+  }
+}

@@ -1,0 +1,120 @@
+package io.crashpoint.fleet;
+
+import io.crashpoint.fleet.coordinator.CoordinatorSettings;
+import io.crashpoint.fleet.replica.ReplicaConfig;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.launcher.AtomicFiles;
+import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.replica.LedgerBackups;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Writes a fleet's secrets and first state, in one subdirectory for each kind of machine. */
+public final class FleetSetup {
+  private final Path directory;
+  private final Path coordinatorDirectory;
+
+  public FleetSetup(Path directory) throws IOException {
+    this.directory = directory;
+    coordinatorDirectory = PrivateDirectories.createDirectory(directory.resolve("coordinator"));
+  }
+
+  /** Creates the tokens and a certificate for {@code hosts}, but keeps those that exist. */
+  public void createSecrets(List<String> hosts) throws IOException, InterruptedException {
+    Path certificateFile = coordinatorDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE);
+    if (!Files.exists(certificateFile)) {
+      Certificates.createCertificate(
+          certificateFile, coordinatorDirectory.resolve(CoordinatorSettings.KEY_FILE), hosts);
+    }
+    for (String role : List.of("worker", "submitter")) {
+      Path roleDirectory = PrivateDirectories.createDirectory(directory.resolve(role));
+      AccessToken token =
+          AccessToken.readOrCreateFile(coordinatorDirectory.resolve(role + ".token"));
+      AtomicFiles.replaceFile(
+          roleDirectory.resolve("token.env"),
+          AccessToken.ENVIRONMENT_VARIABLE + "=" + token.getValue() + "\n");
+      AtomicFiles.replaceFile(
+          roleDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE),
+          Files.readString(certificateFile));
+    }
+  }
+
+  public Path locateReplica(int memberId) {
+    return directory.resolve("replica-" + memberId);
+  }
+
+  /**
+   * Creates the cluster {@code config}. Its new id and peer secrets keep the replicas of any
+   * earlier one out. An interrupted call leaves no replicas.json for it.
+   *
+   * @param sources what {@link #fillDirectories} accepts
+   */
+  public void createReplicas(ReplicaConfig config, List<String> sources)
+      throws IOException, InterruptedException {
+    List<Path> destinations =
+        IntStream.range(0, config.replicas().size()).mapToObj(this::locateReplica).toList();
+    for (Path destination : destinations) {
+      if (Files.exists(destination)) {
+        throw new IllegalArgumentException(
+            destination + " exists, and may hold a ledger; move it away to create a new one");
+      }
+    }
+    Path temporaryDirectory =
+        PrivateDirectories.createEmptyDirectory(directory.resolve("init.tmp"));
+    try {
+      List<Path> drafts =
+          destinations.stream()
+              .map(path -> temporaryDirectory.resolve(path.getFileName()))
+              .toList();
+      fillDirectories(new LedgerBackups(drafts, temporaryDirectory, config.clusterId()), sources);
+      Files.deleteIfExists(coordinatorDirectory.resolve(ReplicaConfig.PEER_TOKEN_FILE));
+      AccessToken.readOrCreateFile(coordinatorDirectory.resolve(ReplicaConfig.PEER_TOKEN_FILE));
+      Certificates.createCertificate(
+          coordinatorDirectory.resolve(ReplicaConfig.PEER_CERTIFICATE_FILE),
+          coordinatorDirectory.resolve(ReplicaConfig.PEER_KEY_FILE),
+          List.of("crashpoint-peer"));
+      for (int memberId = 0; memberId < drafts.size(); memberId++) {
+        Files.move(
+            drafts.get(memberId), destinations.get(memberId), StandardCopyOption.ATOMIC_MOVE);
+      }
+      AtomicFiles.syncPath(directory);
+      config.writeConfig(coordinatorDirectory);
+    } finally {
+      Files.delete(PrivateDirectories.createEmptyDirectory(temporaryDirectory));
+    }
+  }
+
+  /**
+   * {@code sources} is empty, the directories of stopped replicas, or one of: a JDBC URL, a *.url
+   * file with one, a SQLite ledger *.db, or a backup.
+   */
+  private static void fillDirectories(LedgerBackups backups, List<String> sources)
+      throws IOException, InterruptedException {
+    if (sources.isEmpty()) {
+      backups.formatDirectories();
+      return;
+    }
+    if (sources.size() == 1 && sources.get(0).startsWith("jdbc:postgresql:")) {
+      backups.importDatabase(sources.get(0));
+      return;
+    }
+    List<Path> paths = sources.stream().map(Path::of).toList();
+    Path path = paths.get(0);
+    if (paths.stream().allMatch(Files::isDirectory)) {
+      backups.restoreDirectories(paths);
+    } else if (paths.size() > 1 || !Files.isRegularFile(path)) {
+      throw new IllegalArgumentException(
+          "--from must be one existing file, one jdbc:postgresql: URL, or existing directories");
+    } else if (path.toString().endsWith(".url")) {
+      backups.importDatabase(CoordinatorSettings.readDatabaseUrl(path));
+    } else if (path.toString().endsWith(".db")) {
+      backups.importDatabase("jdbc:sqlite:" + path.toUri());
+    } else {
+      backups.restoreArchive(path);
+    }
+  }
+}

@@ -1,0 +1,191 @@
+package io.crashpoint.fleet.replica;
+
+import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.HttpTransfer;
+import io.crashpoint.launcher.AccessToken;
+import io.crashpoint.ledger.Scheduler;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.replica.Leadership;
+import io.crashpoint.ledger.replica.Membership;
+import io.crashpoint.ledger.replica.ReplicaPeers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Sends the requests that {@link PeerRoutes} serves. */
+final class PeerClient implements ReplicaPeers {
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Membership membership;
+  private final List<URI> urls;
+  private final AccessToken token;
+  private final String checkerId;
+  private final HttpClient httpClient;
+
+  PeerClient(
+      Membership membership,
+      List<URI> urls,
+      AccessToken token,
+      String checkerId,
+      HttpClient httpClient) {
+    this.membership = membership;
+    this.urls = urls;
+    this.token = token;
+    this.checkerId = checkerId;
+    this.httpClient = httpClient;
+  }
+
+  @Override
+  public CompletableFuture<?> pushFile(
+      int memberId, String hash, byte[] content, long retainedVersion) {
+    return startRequest(
+            memberId,
+            "PUT",
+            "files/" + hash + "?retained-version=" + retainedVersion,
+            content,
+            TRANSFER_TIMEOUT)
+        .thenApply(PeerClient::checkStatus);
+  }
+
+  /** Asks all peers at once who has the file, so that one that is paused delays nothing. */
+  @Override
+  public byte[] fetchFile(String hash) throws IOException, InterruptedException {
+    BlockingQueue<OptionalInt> holderIds = new LinkedBlockingQueue<>();
+    for (int peerId : membership.listPeerIds()) {
+      var unused =
+          startRequest(peerId, "HEAD", "files/" + hash, new byte[0], QUERY_TIMEOUT)
+              .thenApply(PeerClient::checkStatus)
+              .whenComplete(
+                  (body, failure) ->
+                      holderIds.add(
+                          failure == null ? OptionalInt.of(peerId) : OptionalInt.empty()));
+    }
+    IOException failure = new IOException("no reachable coordinator has the file " + hash);
+    for (int count = 1; count < membership.memberCount(); count++) {
+      OptionalInt holderId = holderIds.take();
+      try {
+        if (holderId.isPresent()) {
+          return fetchBytes(holderId.getAsInt(), "files/" + hash, TRANSFER_TIMEOUT);
+        }
+      } catch (IOException exception) {
+        failure = exception;
+      }
+    }
+    throw failure;
+  }
+
+  @Override
+  public long fetchVersion(int memberId) throws IOException, InterruptedException {
+    return Codec.decodeValue(fetchBytes(memberId, "version", QUERY_TIMEOUT), Long.class);
+  }
+
+  private byte[] fetchBytes(int memberId, String path, Duration timeout)
+      throws IOException, InterruptedException {
+    return readBody(
+        waitForResponse(
+            startRequest(memberId, "GET", path, new byte[0], timeout), new CompletableFuture<>()));
+  }
+
+  Scheduler.Cycle forwardBatch(Leadership leadership, Scheduler.Batch batch)
+      throws IOException, InterruptedException {
+    return Codec.decodeValue(
+        readBody(
+            waitForResponse(
+                startRequest(
+                    leadership.leaderId(),
+                    "POST",
+                    "cycles",
+                    Codec.encodeValue(batch),
+                    TRANSFER_TIMEOUT),
+                leadership.end())),
+        Scheduler.Cycle.class);
+  }
+
+  /** Sends a client's request, with the client's own credentials, to the leader. */
+  HttpResponse<byte[]> forwardRequest(
+      Leadership leadership, HttpRequest.Builder request, String pathAndQuery)
+      throws IOException, InterruptedException {
+    return waitForResponse(
+        startRequest(
+            request.uri(URI.create(urls.get(leadership.leaderId()) + pathAndQuery)),
+            TRANSFER_TIMEOUT.multipliedBy(2)),
+        leadership.end());
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> startRequest(
+      int memberId, String method, String path, byte[] body, Duration timeout) {
+    return startRequest(
+        HttpRequest.newBuilder(urls.get(memberId).resolve(PeerRoutes.PATH_PREFIX + path))
+            .header("Authorization", token.formatHeader())
+            .header(CoordinatorClient.CHECKER_HEADER, checkerId)
+            .method(method, HttpTransfer.createPublisher(body, () -> {})),
+        timeout);
+  }
+
+  /** The timeout of the HTTP client itself would not cover the body of the response. */
+  private CompletableFuture<HttpResponse<byte[]>> startRequest(
+      HttpRequest.Builder request, Duration timeout) {
+    CompletableFuture<HttpResponse<byte[]>> exchange =
+        httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    CompletableFuture<HttpResponse<byte[]>> response =
+        exchange.copy().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    var unused =
+        response.exceptionally(
+            failure -> {
+              exchange.cancel(true);
+              return null;
+            });
+    return response;
+  }
+
+  /** Abandons the request once {@code abort} completes. */
+  private static HttpResponse<byte[]> waitForResponse(
+      CompletableFuture<HttpResponse<byte[]>> response, CompletableFuture<?> abort)
+      throws IOException, InterruptedException {
+    try {
+      CompletableFuture.anyOf(response, abort).get();
+      if (!response.isDone()) {
+        throw new IOException("the leader changed");
+      }
+      return response.get();
+    } catch (ExecutionException exception) {
+      throw new IOException("a coordinator did not answer", exception.getCause());
+    } finally {
+      response.completeExceptionally(new CancellationException());
+    }
+  }
+
+  private static byte[] checkStatus(HttpResponse<byte[]> response) {
+    try {
+      return readBody(response);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static byte[] readBody(HttpResponse<byte[]> response) throws IOException {
+    if (response.statusCode() != 200) {
+      throw new IOException(
+          response.uri()
+              + " answered "
+              + response.statusCode()
+              + ": "
+              + new String(response.body(), StandardCharsets.UTF_8));
+    }
+    return response.body();
+  }
+}
