@@ -170,6 +170,13 @@ class ServiceWorkloadIT {
     checkCampaign("require: {workload_situations: [" + name + "]}").assertStatus(expectedStatus);
   }
 
+  @Test
+  void serverWithItsOwnSnapshotsRefusesWorkload() throws IOException {
+    STOCK.buildTarget(directory, "zookeeper", FIX);
+
+    assertThat(checkCampaign("").assertStatus(2).errors()).contains("cannot run a workload");
+  }
+
   private Launcher.Result checkCampaign(String lines) throws IOException {
     Files.writeString(
         directory.resolve("night.yaml"),

@@ -1,10 +1,12 @@
 package io.crashpoint.junit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.Workloads;
 import io.crashpoint.target.workload.Workload;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -19,24 +21,8 @@ class ClassPathBundleTest {
 
   @Test
   void findsAWorkloadThatOnlyTheLoaderOfTheTestSees() throws Exception {
-    Path classes = Files.createDirectory(directory.resolve("classes"));
-    try (Stream<Path> sources = Files.walk(Path.of("../examples/workload/src/com"))) {
-      Stream<String> options =
-          Stream.of(
-              "-proc:none", "-d", classes.toString(), "-cp", System.getProperty("java.class.path"));
-      String[] arguments =
-          Stream.concat(options, sources.filter(Files::isRegularFile).map(Path::toString))
-              .toArray(String[]::new);
-      assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
-    }
     String className = "com.example.bank.BankWorkload";
-    Files.writeString(
-        Files.createDirectories(classes.resolve("META-INF/services"))
-            .resolve(Workload.class.getName()),
-        className);
-    URL link = Files.createSymbolicLink(directory.resolve("link"), classes).toUri().toURL();
-
-    try (URLClassLoader loader = new URLClassLoader(new URL[] {link});
+    try (URLClassLoader loader = compileExample("workload", className);
         ClassPathBundle classPath =
             new ClassPathBundle(
                 CrashpointTest.class.getAnnotation(CrashpointTarget.class),
@@ -47,5 +33,46 @@ class ClassPathBundleTest {
           .extracting(workload -> workload.getClass().getName())
           .isEqualTo(className);
     }
+  }
+
+  @Test
+  void profileSelectsAWorkloadWhoseSituationIsRequired() throws Exception {
+    String className = "com.example.stock.StockWorkload";
+    String campaign =
+        "{runs: 2, strategy: random, traffic: {workload: %s}, steps: [{write: 60}, {crash: B}],"
+            + " require: {workload_situations: [stock/duplicate]}}";
+    Path file = directory.resolve("campaign.yaml");
+
+    try (URLClassLoader loader = compileExample("service-workload", className);
+        Crashpoint crashpoint =
+            new Crashpoint(
+                CrashpointTest.class.getAnnotation(CrashpointTarget.class),
+                loader.loadClass(className))) {
+      Files.writeString(file, campaign.formatted("stock"));
+      assertThat(crashpoint.checkCampaign(file).getWorkloadReachCount("stock/duplicate"))
+          .isEqualTo(2);
+      Files.writeString(file, campaign.formatted("key-value"));
+      assertThatThrownBy(() -> crashpoint.checkCampaign(file))
+          .hasMessageContaining("stock/duplicate was reached in 0 runs");
+    }
+  }
+
+  private URLClassLoader compileExample(String name, String className) throws IOException {
+    Path classes = Files.createDirectory(directory.resolve("classes"));
+    try (Stream<Path> sources = Files.walk(Path.of("../examples", name, "src/com"))) {
+      Stream<String> options =
+          Stream.of(
+              "-proc:none", "-d", classes.toString(), "-cp", System.getProperty("java.class.path"));
+      String[] arguments =
+          Stream.concat(options, sources.filter(Files::isRegularFile).map(Path::toString))
+              .toArray(String[]::new);
+      assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+    }
+    Files.writeString(
+        Files.createDirectories(classes.resolve("META-INF/services"))
+            .resolve(Workload.class.getName()),
+        className);
+    URL link = Files.createSymbolicLink(directory.resolve("link"), classes).toUri().toURL();
+    return new URLClassLoader(new URL[] {link});
   }
 }

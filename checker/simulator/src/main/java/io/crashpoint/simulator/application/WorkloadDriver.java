@@ -46,7 +46,6 @@ public final class WorkloadDriver implements AttachedState {
 
   private @Nullable CheckpointFiles checkpoints;
   private long lastSnapshotBytes;
-  private int runningCallCount;
   private boolean storeAhead;
   private boolean closed;
 
@@ -201,13 +200,18 @@ public final class WorkloadDriver implements AttachedState {
   }
 
   /**
-   * Closes the state, unless a thread that outlived the library's stop is inside it. A later call
+   * Closes the state, after the call of any thread that outlived the library's stop. A later call
    * is a failure, because it could save a snapshot without the state.
    */
   public void closeState() throws IOException {
-    closed = true;
-    if (state != null && runningCallCount == 0) {
-      state.closeState();
+    MonitorCalls.enterMonitor(this);
+    try {
+      closed = true;
+      if (state != null) {
+        state.closeState();
+      }
+    } finally {
+      MonitorCalls.exitMonitorUnlessKilled(this);
     }
   }
 
@@ -252,7 +256,6 @@ public final class WorkloadDriver implements AttachedState {
   }
 
   private void callState(StateCall call) {
-    runningCallCount++;
     try {
       if (closed) {
         throw new IllegalStateException("the workload's state is closed");
@@ -267,8 +270,6 @@ public final class WorkloadDriver implements AttachedState {
       failureHandler.accept(error);
       // A crash unwinds the library's stack with an Error.
       throw error;
-    } finally {
-      runningCallCount--;
     }
   }
 }

@@ -7,6 +7,7 @@ import io.crashpoint.target.Command;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.SnapshotSink;
 import io.crashpoint.target.SnapshotSource;
+import io.crashpoint.target.workload.CapturedState;
 import io.crashpoint.target.workload.CheckpointState;
 import io.crashpoint.target.workload.DurableState;
 import io.crashpoint.target.workload.Workload;
@@ -19,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -173,6 +175,29 @@ class WorkloadDriverTest {
 
     assertThat(receiver.getDigest().intact()).isFalse();
     assertThat(state.index).isZero();
+  }
+
+  @Test
+  void stateIsClosedWhileItsCapturedSnapshotIsWritten() throws IOException {
+    List<String> calls = new ArrayList<>();
+    AtomicReference<WorkloadDriver> driver = new AtomicReference<>();
+    Sum state =
+        new Sum() {
+          @Override
+          public CapturedState captureState() {
+            return output -> driver.get().closeState();
+          }
+
+          @Override
+          public void closeState() {
+            calls.add("close");
+          }
+        };
+    driver.set(createDriver(state, 0));
+
+    driver.get().captureSnapshot(WorkloadDriver.APPLIED_INDEX).writer().get();
+
+    assertThat(calls).containsExactly("close");
   }
 
   @Test

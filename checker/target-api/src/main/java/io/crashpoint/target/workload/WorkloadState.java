@@ -65,6 +65,9 @@ public interface WorkloadState {
     return Set.of();
   }
 
-  /** Runs after the library's clean stop, before the process exits. No call follows it. */
+  /**
+   * Runs after the library's clean stop, before the process exits. No call follows it, but a
+   * captured state may still be writing.
+   */
   default void closeState() throws IOException {}
 }
