@@ -32,15 +32,15 @@ public final class PreemptionCalls {
   }
 
   /** Precedes an operation on a lock, a queue, an atomic variable or a file. */
-  public static void offerSwitch(String site, int methodHash) {
-    offerSwitch(null, site, methodHash);
+  public static void offerSwitch(String site, int pointHash) {
+    offerSwitch(null, site, pointHash);
   }
 
   /** Precedes a use of the mutable {@code object}, which is not safe for concurrent use. */
-  public static void offerSwitch(@Nullable Object object, String site, int methodHash) {
+  public static void offerSwitch(@Nullable Object object, String site, int pointHash) {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     if (scheduler != null) {
-      scheduler.offerSwitch(object, site, methodHash);
+      scheduler.offerSwitch(object, site, pointHash);
     }
   }
 }

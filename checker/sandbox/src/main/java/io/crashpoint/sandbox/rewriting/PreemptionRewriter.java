@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.concurrent.PreemptionCalls;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -103,7 +104,7 @@ final class PreemptionRewriter extends ClassNode {
 
   private void insertPoints(MethodNode method) {
     String methodName = name.substring(name.lastIndexOf('/') + 1) + "." + method.name;
-    int methodHash = (name + "." + method.name).hashCode();
+    String qualifiedName = name + "." + method.name;
     int line = 0;
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       line = instruction instanceof LineNumberNode lineNumber ? lineNumber.line : line;
@@ -124,7 +125,7 @@ final class PreemptionRewriter extends ClassNode {
         continue;
       }
       point.visitLdcInsn(methodName + "(" + sourceFile + ":" + line + ")");
-      point.visitLdcInsn(methodHash);
+      point.visitLdcInsn(PreemptionPolicy.hashPoint(qualifiedName, getOperationName(instruction)));
       CallRewriter.emitRuntimeCall(
           point,
           PreemptionCalls.class,
@@ -139,11 +140,18 @@ final class PreemptionRewriter extends ClassNode {
       // ThreadRewriter enters the monitor after this point.
       MethodNode point = new MethodNode(Opcodes.ASM9);
       point.visitLdcInsn(methodName + "(" + sourceFile + ")");
-      point.visitLdcInsn(methodHash);
+      point.visitLdcInsn(PreemptionPolicy.hashPoint(qualifiedName, ""));
       CallRewriter.emitRuntimeCall(point, PreemptionCalls.class, "offerSwitch", "(" + SITE);
       ThreadRewriter.expandSynchronizedMethod(name, method);
       method.instructions.insert(point.instructions);
     }
+  }
+
+  private static String getOperationName(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call) {
+      return call.name;
+    }
+    return instruction instanceof FieldInsnNode access ? access.name + access.getOpcode() : "";
   }
 
   private boolean isSynchronizing(AbstractInsnNode instruction) {

@@ -89,6 +89,10 @@ public final class ThreadScheduler implements NodeProcess {
     return Objects.requireNonNull(current, "no thread is running");
   }
 
+  public @Nullable ScheduledThread findCurrentThread() {
+    return current;
+  }
+
   public ThreadHost getHost() {
     return host;
   }
@@ -181,7 +185,7 @@ public final class ThreadScheduler implements NodeProcess {
    * Preempts the running thread if the policy says so. With an {@code object}, that is considered
    * only if threads share it.
    */
-  public void offerSwitch(@Nullable Object object, String site, int methodHash) {
+  public void offerSwitch(@Nullable Object object, String site, int pointHash) {
     PreemptionPolicy policy = preemptionPolicy;
     ScheduledThread thread = current;
     if (object == null) {
@@ -194,7 +198,7 @@ public final class ThreadScheduler implements NodeProcess {
         && thread.stack != null
         && thread.isPreemptible) {
       long delayMicros =
-          policy.chooseDelay(thread, runnableThreads, site, methodHash, object != null);
+          policy.chooseDelay(thread, runnableThreads, site, pointHash, object != null);
       if (delayMicros != PreemptionPolicy.NO_SWITCH) {
         preemptionEndMicros = Math.max(preemptionEndMicros, host.getNowMicros() + delayMicros);
         delayThread(delayMicros);

@@ -25,6 +25,11 @@ public final class RandomStream extends SplitMix64 {
     return Digests.combine(Digests.combine(seed, purpose.hashCode()), index);
   }
 
+  /** Continues with the values of a new stream whose derived seed is {@code seed}. */
+  public void resetSeed(long seed) {
+    restoreState(new SplitMix64(seed).saveState());
+  }
+
   /** Gives the superclass's bytes, eight with each store. */
   @Override
   public void nextBytes(byte[] bytes) {

@@ -25,7 +25,7 @@ final class StalePackets {
 
   StalePackets(RunContext context) {
     nodeCount = context.scenario().settings().getNodeCount();
-    random = context.createRandom("stale-packets", 0);
+    random = context.createStepRandom("stale-packets", 0);
     packetCounts = new int[nodeCount * nodeCount * KIND_COUNT];
     packets = new Packet[2 * packetCounts.length];
     chunksRetained =

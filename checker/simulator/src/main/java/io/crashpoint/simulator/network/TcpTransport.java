@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.network;
 
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.sandbox.tcp.TcpHost;
 import io.crashpoint.sandbox.tcp.TcpLinks;
 import io.crashpoint.sandbox.tcp.TcpNetwork;
@@ -37,11 +38,14 @@ public final class TcpTransport implements TcpLinks {
   /** From Linux's initial receive buffer to what it grows to on a busy connection. */
   private static final List<Integer> BUFFER_BYTES = List.of(128 << 10, 128 << 10, 4 << 20);
 
+  private static final int LINK_SLOT_COUNT = 256;
+
   private final RunContext context;
   private final Network network;
   private final TcpNetwork hosts = new TcpNetwork(this);
   private final List<WriteListener> listeners = new ArrayList<>();
-  private final RandomStream random;
+  private final KeyedRandom delays;
+  private final KeyedRandom splits;
   private final int nodeCount;
   private final int bufferBytes;
   private LinkFilter dropFilter = LinkFilter.NONE;
@@ -51,8 +55,9 @@ public final class TcpTransport implements TcpLinks {
     this.context = context;
     this.network = network;
     nodeCount = context.scenario().settings().getNodeCount();
-    random = context.createRandom("tcp", 0);
-    bufferBytes = random.drawElement(BUFFER_BYTES);
+    delays = context.createKeyedRandom("tcp-delays", 0, LINK_SLOT_COUNT);
+    splits = context.createKeyedRandom("tcp-splits", 0, LINK_SLOT_COUNT);
+    bufferBytes = context.createRandom("tcp", 0).drawElement(BUFFER_BYTES);
   }
 
   /** Returns a host of {@code node} on a network of its own, on which every peer is unreachable. */
@@ -114,22 +119,23 @@ public final class TcpTransport implements TcpLinks {
 
   @Override
   public long drawDelayMicros(int sender, int receiver, int byteCount) {
-    long typicalMicros = context.getMicros(EnvironmentSettings.NETWORK_DELAY);
+    long draw = delays.drawNumber(Digests.combine(sender, receiver));
     long linkMicros =
         Math.max(sender, receiver) < nodeCount
             ? network.transmitSegment(sender, receiver, byteCount)
             : 0;
     long lossMicros =
-        network.drawFault(random, EnvironmentSettings.LOSS_PPM)
+        network.hasFault(draw, Network.Decision.LOSS, EnvironmentSettings.LOSS_PPM)
             ? Math.min(MIN_RETRANSMISSION_MICROS, getMaxRetransmissionMicros())
             : 0;
-    return linkMicros + lossMicros + typicalMicros / 2 + random.nextLong(typicalMicros) + 1;
+    return linkMicros + lossMicros + network.computeDelay(draw);
   }
 
   @Override
   public int drawFirstSegmentBytes(int sender, int byteCount) {
-    return byteCount > 1 && network.drawFault(random, EnvironmentSettings.REORDER_PPM)
-        ? 1 + random.nextInt(byteCount - 1)
+    long draw = splits.drawNumber(sender);
+    return byteCount > 1 && network.hasFault(draw, Network.Decision.REORDERING, EnvironmentSettings.REORDER_PPM)
+        ? 1 + (int) KeyedRandom.scaleNumber(draw, byteCount - 2)
         : byteCount;
   }
 

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.scenario.setting.SwitchFilter.Kind;
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.threads.ScheduledThread;
@@ -18,8 +20,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the thread switches of one node. Each choice is a hash of the seed, the method and the
- * number of earlier points in that method, so the removal of one switch leaves the others.
+ * Chooses the thread switches of one node. A policy draws them from the seed, the method and the
+ * number of earlier points in that method. The id of a switch counts its point only within the
+ * current step, so a listed switch stays where it is when other switches or steps are removed.
  */
 public final class Preemptor implements PreemptionPolicy {
   /** Without threads of its own, one task in so many runs on a stack that can be suspended. */
@@ -53,11 +56,21 @@ public final class Preemptor implements PreemptionPolicy {
   private static final int DRAWS_PER_PRIORITY_DROP = 512;
   private static final int PRIORITY_SLOT_COUNT = 256;
   private static final int SLOT_COUNT = 2048;
+  private static final int THREADED_POINT_SLOT_COUNT = 16_384;
+  private static final int POINT_SLOT_COUNT = 256;
 
   private final int node;
   private final long seed;
   private final Preemption policy;
   private final SwitchFilter filter;
+
+  /** Gives each execution of a point its identity, which does not depend on the seed. */
+  private final KeyedRandom pointIdentities;
+
+  /** The ids of the single switches of {@link #filter}, in ascending order. */
+  private final int[] listedIds;
+
+  private final boolean drawsSwitches;
   private final long maxDelayMicros;
   private final boolean isDense;
 
@@ -86,6 +99,8 @@ public final class Preemptor implements PreemptionPolicy {
   private final BitSet executedSlots = new BitSet(SLOT_COUNT);
 
   private long taskCount;
+  private long stepKey;
+  private long stepTaskCount;
   private int preemptibleTaskCount;
   private int maxThreadId;
   private int starvedThreadId;
@@ -106,6 +121,20 @@ public final class Preemptor implements PreemptionPolicy {
     this.listener = listener;
     policy = context.scenario().settings().getValue(EnvironmentSettings.PREEMPTION);
     filter = context.scenario().settings().getValue(EnvironmentSettings.KEPT_SWITCHES);
+    listedIds =
+        filter.ids().stream()
+            .mapToInt(Integer::intValue)
+            .filter(id -> SwitchFilter.getKind(id) != Kind.METHOD)
+            .sorted()
+            .toArray();
+    drawsSwitches = listedIds.length == 0 || listedIds.length < filter.ids().size();
+    pointIdentities =
+        new KeyedRandom(
+            node,
+            context.target().getThreadMode() == ThreadMode.SIMULATED
+                ? THREADED_POINT_SLOT_COUNT
+                : POINT_SLOT_COUNT);
+    context.startedSteps().addKeyListener(this::startStep);
     maxDelayMicros = context.getMicros(EnvironmentSettings.ELECTION_TIMEOUT) / 4;
     RandomStream random = context.createRandom("preemption", 0);
     seed = random.nextLong(Long.MAX_VALUE);
@@ -129,6 +158,12 @@ public final class Preemptor implements PreemptionPolicy {
         : new Preemptor(context, node, isSettling, listener);
   }
 
+  private void startStep(long key) {
+    stepKey = Digests.combine(key, node);
+    stepTaskCount = 0;
+    pointIdentities.resetSeed(stepKey);
+  }
+
   /** Returns whether the next task of a library without threads gets a stack of its own. */
   boolean choosePreemptibleTask() {
     if (isSettling.getAsBoolean()) {
@@ -142,7 +177,7 @@ public final class Preemptor implements PreemptionPolicy {
         isDense
             ? 1 + taskCount / DENSE_TASK_COUNT
             : Math.max(TASKS_PER_PREEMPTIBLE_TASK, taskCount / EARLY_PREEMPTIBLE_TASK_COUNT);
-    return drawNumber(node, taskCount) % period == 0;
+    return drawNumber(stepKey, ++stepTaskCount) <= Long.MAX_VALUE / period;
   }
 
   @Override
@@ -179,6 +214,54 @@ public final class Preemptor implements PreemptionPolicy {
       ScheduledThread thread,
       Collection<ScheduledThread> runnableThreads,
       String site,
+      int pointHash,
+      boolean isContended) {
+    long identity = pointIdentities.drawNumber(Digests.combine(0, pointHash));
+    int methodHash = PreemptionPolicy.getMethodHash(pointHash);
+    Kind kind =
+        drawsSwitches ? drawSwitch(thread, runnableThreads, methodHash, isContended) : null;
+    if (kind == null || !filter.keepsMethod(createMethodId(methodHash))) {
+      kind = findListedSwitch(identity);
+    }
+    if (kind == null
+        || (kind == Kind.YIELD && runnableThreads.isEmpty())
+        || isSettling.getAsBoolean()) {
+      return NO_SWITCH;
+    }
+    long delayMicros =
+        switch (kind) {
+          case DELAY -> drawDelay(identity);
+          case LONG_DELAY -> slowMethodMicros;
+          case YIELD, METHOD -> 0;
+        };
+    listener.accept(
+        new ThreadSwitch(
+            SwitchFilter.createId(identity, kind),
+            createMethodId(methodHash),
+            node,
+            thread.getName(),
+            site,
+            delayMicros));
+    return delayMicros;
+  }
+
+  private static int createMethodId(int methodHash) {
+    return SwitchFilter.createId(Digests.combine(0, methodHash), Kind.METHOD);
+  }
+
+  private @Nullable Kind findListedSwitch(long identity) {
+    int index = -1 - Arrays.binarySearch(listedIds, SwitchFilter.createId(identity, Kind.METHOD));
+    if (index == listedIds.length) {
+      return null;
+    }
+    Kind kind = SwitchFilter.getKind(listedIds[index]);
+    return listedIds[index] == SwitchFilter.createId(identity, kind) ? kind : null;
+  }
+
+  /** Returns the switch that the policy draws for the next point of a method, or null. */
+  private @Nullable Kind drawSwitch(
+      ScheduledThread thread,
+      Collection<ScheduledThread> runnableThreads,
       int methodHash,
       boolean isContended) {
     int slot = methodHash & (SLOT_COUNT - 1);
@@ -189,42 +272,25 @@ public final class Preemptor implements PreemptionPolicy {
             && recordFirstExecution(slot)
             && drawNumber(methodHash, -2) % METHODS_PER_SLOW_METHOD == 0;
     boolean isDue = --skipCounts[slot] < 0 || (isSlow && occurrence == 1);
-    boolean isDrawn = isDue || isSlow;
-    if ((!isDrawn && (policy != Preemption.PCT || !hasPrecedence(runnableThreads, thread)))
-        || isSettling.getAsBoolean()) {
-      return NO_SWITCH;
+    if (!isDue && !isSlow) {
+      return policy == Preemption.PCT && hasPrecedence(runnableThreads, thread) ? Kind.YIELD : null;
     }
     long pointHash = Digests.combine((long) methodHash << Integer.SIZE | node, occurrence);
     if (isDue) {
       skipCounts[slot] = (int) (drawNumber(pointHash, 0) % (3 + 2L * occurrence / switchRate));
     }
-    long delayMicros = NO_SWITCH;
-    if (!isDrawn) {
-      delayMicros = 0;
-    } else if (isSlow) {
-      delayMicros = slowMethodMicros;
+    if (isSlow) {
+      return Kind.LONG_DELAY;
     } else if (isContended) {
-      delayMicros = drawDelay(pointHash);
+      return Kind.DELAY;
     } else if (policy == Preemption.PCT) {
-      delayMicros = applyPriorities(thread, runnableThreads, pointHash);
-    } else if (policy == Preemption.STARVE
-        ? isStarved(thread)
-        : drawNumber(methodHash, -1) % methodsPerChosenMethod == 0) {
-      delayMicros =
-          policy == Preemption.RANDOM && drawNumber(pointHash, 1) % 2 == 0
-              ? 0
-              : drawDelay(pointHash);
+      return applyPriorities(thread, runnableThreads, pointHash);
+    } else if (policy == Preemption.STARVE) {
+      return isStarved(thread) ? Kind.DELAY : null;
+    } else if (drawNumber(methodHash, -1) % methodsPerChosenMethod == 0) {
+      return drawNumber(pointHash, 1) % 2 == 0 ? Kind.YIELD : Kind.DELAY;
     }
-    if (delayMicros == NO_SWITCH || (delayMicros == 0 && runnableThreads.isEmpty())) {
-      return NO_SWITCH;
-    }
-    int methodId = SwitchFilter.createId(methodHash);
-    int id = SwitchFilter.createId(pointHash);
-    if (!filter.keepsSwitch(methodId, id)) {
-      return NO_SWITCH;
-    }
-    listener.accept(new ThreadSwitch(id, methodId, node, thread.getName(), site, delayMicros));
-    return delayMicros;
+    return null;
   }
 
   /** A new process loads its classes again. */
@@ -239,13 +305,13 @@ public final class Preemptor implements PreemptionPolicy {
   }
 
   /** A thread whose priority drops also stops for a time, since other nodes run in parallel. */
-  private long applyPriorities(
+  private @Nullable Kind applyPriorities(
       ScheduledThread thread, Collection<ScheduledThread> runnableThreads, long pointHash) {
     if (drawNumber(pointHash, 1) % DRAWS_PER_PRIORITY_DROP == 0) {
       priorities[thread.getId() % priorities.length] = -drawNumber(pointHash, 3);
-      return drawDelay(pointHash);
+      return Kind.DELAY;
     }
-    return hasPrecedence(runnableThreads, thread) ? 0 : NO_SWITCH;
+    return hasPrecedence(runnableThreads, thread) ? Kind.YIELD : null;
   }
 
   /** Returns whether one of {@code others} has a higher priority than {@code thread}. */
@@ -277,8 +343,8 @@ public final class Preemptor implements PreemptionPolicy {
   }
 
   /** Returns a delay whose logarithm is about uniform. */
-  private long drawDelay(long pointHash) {
-    long draw = drawNumber(pointHash, 2);
+  private long drawDelay(long identity) {
+    long draw = drawNumber(identity, 2);
     return 1 + draw / DELAY_CLASS_COUNT % (1 + (maxDelayMicros >> (draw % DELAY_CLASS_COUNT)));
   }
 

@@ -1,5 +1,8 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.threads.ScheduledThread;
+import java.util.function.LongUnaryOperator;
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.scenario.step.RandomStream;
@@ -43,7 +46,7 @@ public final class Scheduler {
 
   private final EventQueue queue;
   private final NodeClock clock;
-  private final RandomStream timing;
+  private final KeyedRandom timing;
   private final long diskLatencyMicros;
   private final TaskRunner runner;
   private final SimulatedExecutor protocolExecutor;
@@ -56,11 +59,13 @@ public final class Scheduler {
   private SimulatedExecutor currentExecutor;
   private long taskElapsedMicros;
   private long instantSyncCount;
+  private String keyedThreadName = "";
+  private long threadKey;
 
   Scheduler(
       EventQueue queue,
       NodeClock clock,
-      RandomStream timing,
+      KeyedRandom timing,
       long diskLatencyMicros,
       ThreadMode mode,
       TaskRunner runner) {
@@ -105,16 +110,17 @@ public final class Scheduler {
     return mode == ThreadMode.SIMULATED;
   }
 
-  /** Creates an executor each of whose tasks also waits for {@code stallMicros}. */
-  TaskExecutor createBackgroundExecutor(String name, LongSupplier stallMicros) {
+  /** Creates an executor each of whose tasks also waits for {@code stallMicros} of its key. */
+  TaskExecutor createBackgroundExecutor(String name, LongUnaryOperator stallMicros) {
     // Executors differ in speed, so that over many seeds each of them falls behind the others.
-    long maximumDelay = diskLatencyMicros >> timing.nextInt(SPEED_CLASS_COUNT);
+    long key = KeyedRandom.hashName(name);
+    long maximumDelay = diskLatencyMicros >> timing.drawUpTo(key, SPEED_CLASS_COUNT - 1);
     SimulatedExecutor executor =
         new SimulatedExecutor(
             name,
             this,
             queue,
-            () -> 1 + timing.nextLong(maximumDelay + 1) + stallMicros.getAsLong());
+            () -> 1 + timing.drawUpTo(key, maximumDelay) + stallMicros.applyAsLong(key));
     backgroundExecutors.add(executor);
     return executor;
   }
@@ -202,9 +208,9 @@ public final class Scheduler {
     taskElapsedMicros += delayMicros;
   }
 
-  /** Delays the running task by the latency of one sync. */
-  void addSyncLatency() {
-    delayTask(timing.nextLong(diskLatencyMicros + 1));
+  /** Delays the running task by the latency of the next sync with {@code syncKey}. */
+  void addSyncLatency(long syncKey) {
+    delayTask(timing.drawUpTo(syncKey, diskLatencyMicros));
     if (!hasLibraryThreads() || taskElapsedMicros == 0) {
       instantSyncCount++;
     }
@@ -216,9 +222,9 @@ public final class Scheduler {
   }
 
   /** Suspends a thread of the library for the latency of one sync, and while its disk stalls. */
-  void awaitDisk(long stallMicros) {
+  void awaitDisk(long syncKey, long stallMicros) {
     delayTask(Math.max(stallMicros, diskStallEndMicros - queue.getNowMicros()));
-    addSyncLatency();
+    addSyncLatency(syncKey);
     awaitTaskTime();
   }
 
@@ -260,6 +266,17 @@ public final class Scheduler {
     if (threads != null) {
       threads.pauseUntil(untilMicros);
     }
+  }
+
+  /** Returns a key for the running thread or executor that other threads do not change. */
+  long getThreadKey() {
+    ScheduledThread thread = threads == null ? null : threads.findCurrentThread();
+    String name = thread == null ? currentExecutor.getName() : thread.getName();
+    if (!name.equals(keyedThreadName)) {
+      keyedThreadName = name;
+      threadKey = KeyedRandom.hashName(name);
+    }
+    return threadKey;
   }
 
   /** Stores the hash of the running task's storage call; returns its executor's previous one. */

@@ -56,6 +56,10 @@ final class SimulatedExecutor implements TaskExecutor {
     }
   }
 
+  String getName() {
+    return name;
+  }
+
   int getTaskCount() {
     return tasks.getSize();
   }

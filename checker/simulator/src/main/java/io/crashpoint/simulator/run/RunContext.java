@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.run;
 
+import io.crashpoint.trace.Digests;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.loops.SlowLoops;
@@ -141,6 +142,22 @@ public record RunContext(
 
   public RandomStream createRandom(String purpose, long index) {
     return new RandomStream(scenario.seed(), purpose, index);
+  }
+
+  /** Like {@link #createRandom}, but each step has values of its own, whatever preceded it. */
+  public RandomStream createStepRandom(String purpose, long index) {
+    RandomStream random = createRandom(purpose, index);
+    long seed = RandomStream.deriveSeed(scenario.seed(), purpose, index);
+    startedSteps.addKeyListener(key -> random.resetSeed(Digests.combine(seed, key)));
+    return random;
+  }
+
+  /** Like {@link #createStepRandom}, with a sequence for each of about {@code slotCount} keys. */
+  public KeyedRandom createKeyedRandom(String purpose, long index, int slotCount) {
+    long seed = RandomStream.deriveSeed(scenario.seed(), purpose, index);
+    KeyedRandom random = new KeyedRandom(seed, slotCount);
+    startedSteps.addKeyListener(key -> random.resetSeed(Digests.combine(seed, key)));
+    return random;
   }
 
   /** Returns the most messages that carry a snapshot's padded size from any node. */

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.run;
 
+import java.util.function.LongConsumer;
+import java.util.ArrayList;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import java.util.List;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StartedSteps {
   private final Scenario scenario;
+  private final StepKeys keys = new StepKeys();
+  private final List<LongConsumer> keyListeners = new ArrayList<>();
   private int stepCount;
   private long callCount;
   private long workloadBytes;
@@ -27,6 +31,16 @@ public final class StartedSteps {
   public void setCount(int stepCount) {
     this.stepCount = stepCount;
     prefix = null;
+    // The shrinker replaces an armed fault with an addressed one, which must not change the run.
+    if (stepCount > 0 && !scenario.steps().get(stepCount - 1).isArmedFault()) {
+      long key = keys.createKey(scenario.steps().get(stepCount - 1));
+      keyListeners.forEach(listener -> listener.accept(key));
+    }
+  }
+
+  /** Passes {@code listener} the {@linkplain StepKeys key} of each later step, at its start. */
+  public void addKeyListener(LongConsumer listener) {
+    keyListeners.add(listener);
   }
 
   private Scenario getPrefix() {

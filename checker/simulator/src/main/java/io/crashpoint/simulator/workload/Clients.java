@@ -40,6 +40,8 @@ public final class Clients {
   private final RunContext context;
   private final ConsensusGroup group;
   private final RandomStream random;
+  private final RandomStream commandRandom;
+  private final RandomStream pauseRandom;
   private final CommandSizes sizes;
   private final DegenerateCommands degenerateCommands;
   private final boolean readsSupported;
@@ -68,8 +70,10 @@ public final class Clients {
   public Clients(RunContext context, ConsensusGroup group) {
     this.context = context;
     this.group = group;
-    random = context.createRandom("clients", group.getTrace().getGroupId());
-    sizes = new CommandSizes(context, random);
+    random = context.createStepRandom("clients", group.getTrace().getGroupId());
+    commandRandom = context.createStepRandom("commands", group.getTrace().getGroupId());
+    pauseRandom = context.createStepRandom("client-pauses", group.getTrace().getGroupId());
+    sizes = new CommandSizes(context, commandRandom);
     degenerateCommands = new DegenerateCommands(context);
     if (context.getSetting(TrafficSettings.BOUNDARY_PERCENT) > 0) {
       group.getTrace().addObserver(sizes::observeEvent);
@@ -262,7 +266,7 @@ public final class Clients {
           .queue()
           .scheduleAfter(
               success
-                  ? random.nextLong(context.getMicros(EnvironmentSettings.NETWORK_DELAY) + 1)
+                  ? pauseRandom.nextLong(context.getMicros(EnvironmentSettings.NETWORK_DELAY) + 1)
                   : context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL) / 2,
               Clients.this::runClient);
     }
@@ -384,7 +388,7 @@ public final class Clients {
   private byte[] createWorkloadCommand(
       Workload workload, ClusterNode node, long callId, int commandBytes) {
     int headerBytes = Command.getHeaderBytes(WorkloadDriver.KEY);
-    long seed = random.nextLong();
+    long seed = commandRandom.nextLong();
     int suggestedBytes =
         commandBytes == 0
             ? sizes.drawValueBytes(node.getId(), headerBytes)
@@ -401,7 +405,7 @@ public final class Clients {
   /** All such commands have one key, so that the state holds only the last of them. */
   private byte[] createSizedCommand(long callId, int commandBytes) {
     byte[] value = new byte[commandBytes - Command.getHeaderBytes(SIZED_KEY)];
-    random.nextBytes(value);
+    commandRandom.nextBytes(value);
     return new Command(callId, Command.Operation.PUT, SIZED_KEY, new byte[0], value).encode();
   }
 
@@ -409,14 +413,14 @@ public final class Clients {
     long keyCount = context.getSetting(TrafficSettings.KEYS);
     String key =
         "key"
-            + random.nextLong(
-                random.drawPercent(context.getSetting(TrafficSettings.HOT_KEY_PERCENT))
+            + commandRandom.nextLong(
+                commandRandom.drawPercent(context.getSetting(TrafficSettings.HOT_KEY_PERCENT))
                     ? (keyCount + 99) / 100
                     : keyCount);
     Command.Operation operation = Command.Operation.PUT;
-    if (random.drawPercent(context.getSetting(TrafficSettings.DELETE_PERCENT))) {
+    if (commandRandom.drawPercent(context.getSetting(TrafficSettings.DELETE_PERCENT))) {
       operation = Command.Operation.DELETE;
-    } else if (random.drawPercent(context.getSetting(TrafficSettings.COMPARE_AND_SET_PERCENT))) {
+    } else if (commandRandom.drawPercent(context.getSetting(TrafficSettings.COMPARE_AND_SET_PERCENT))) {
       operation = Command.Operation.COMPARE_AND_SET;
     }
     byte[] value =
@@ -424,7 +428,7 @@ public final class Clients {
             [operation == Command.Operation.DELETE
                 ? 0
                 : sizes.drawValueBytes(node.getId(), Command.getHeaderBytes(key))];
-    random.nextBytes(value);
+    commandRandom.nextBytes(value);
     return new Command(callId, operation, key, new byte[0], value).encode();
   }
 }

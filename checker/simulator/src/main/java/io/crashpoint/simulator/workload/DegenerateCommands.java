@@ -20,7 +20,7 @@ final class DegenerateCommands {
   private byte[] previous = new byte[0];
 
   DegenerateCommands(RunContext context) {
-    random = context.createRandom("degenerate", 0);
+    random = context.createStepRandom("degenerate", 0);
     percent = context.getSetting(TrafficSettings.DEGENERATE_PERCENT);
     maxBytes = context.getSetting(TrafficSettings.VALUE_BYTES);
   }

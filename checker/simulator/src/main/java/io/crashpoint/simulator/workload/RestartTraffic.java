@@ -30,7 +30,7 @@ public final class RestartTraffic {
     this.context = context;
     this.network = network;
     this.clients = clients;
-    random = context.createRandom("restarts", 0);
+    random = context.createStepRandom("restarts", 0);
   }
 
   public static void attachToRun(RunContext context, ConsensusGroup group, Clients clients) {

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.simulator.run.KeyedRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -14,14 +15,14 @@ class SchedulerTest implements Scheduler.TaskRunner {
   private final EventQueue queue = new EventQueue();
   private final NodeClock fastClock = new NodeClock(7_000, 200);
   private final Scheduler scheduler =
-      new Scheduler(queue, fastClock, new RandomStream(1, "timing", 0), 0, ThreadMode.NONE, this);
+      new Scheduler(queue, fastClock, new KeyedRandom(1, 1), 0, ThreadMode.NONE, this);
   private final TaskExecutor protocol = scheduler.getProtocolExecutor();
   private final List<String> log = new ArrayList<>();
   private boolean alive = true;
 
   @Test
   void delayOfATaskDelaysWhatItPostsAndItsSuccessor() {
-    TaskExecutor background = scheduler.createBackgroundExecutor("test", () -> 0);
+    TaskExecutor background = scheduler.createBackgroundExecutor("test", key -> 0);
     protocol.execute(
         () -> {
           background.execute(createTask("before"));
@@ -55,7 +56,7 @@ class SchedulerTest implements Scheduler.TaskRunner {
   @Test
   void stallBlocksOnlyItsExecutor() {
     for (int number = 1; number <= 6; number++) {
-      scheduler.createBackgroundExecutor("test", () -> 0).execute(createTask("executor" + number));
+      scheduler.createBackgroundExecutor("test", key -> 0).execute(createTask("executor" + number));
     }
     scheduler.stallExecutors(6, 900);
     runQueue();
@@ -65,7 +66,7 @@ class SchedulerTest implements Scheduler.TaskRunner {
 
   @Test
   void pauseBlocksEveryExecutor() {
-    scheduler.createBackgroundExecutor("test", () -> 0).execute(createTask("background"));
+    scheduler.createBackgroundExecutor("test", key -> 0).execute(createTask("background"));
     protocol.execute(createTask("protocol"));
     scheduler.pauseUntil(900);
 
