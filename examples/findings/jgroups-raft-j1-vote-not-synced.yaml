@@ -2,6 +2,7 @@
 # Expected: with no vote
 version: 1
 target: jgroups-raft
+seed: 3
 steps:
   - write: 1
   - catch_up: all

@@ -2,6 +2,7 @@
 # Expected: with a snapshot at index 0
 version: 1
 target: jgroups-raft
+seed: 3
 steps:
   - write: 5
   - catch_up: all

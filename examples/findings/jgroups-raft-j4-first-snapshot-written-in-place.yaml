@@ -2,6 +2,7 @@
 # Expected: PersistentState.readFrom
 version: 1
 target: jgroups-raft
+seed: 3
 steps:
   - write: 5
   - catch_up: all

@@ -2,6 +2,7 @@
 # Expected: recovered term 1
 version: 1
 target: jgroups-raft
+seed: 3
 steps:
   - write: 3
   - isolate: B

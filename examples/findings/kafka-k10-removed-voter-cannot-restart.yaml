@@ -2,7 +2,7 @@
 # Expected: must be in the set of voters
 version: 1
 target: kafka
-seed: 5
+seed: 13
 steps:
   - write: 1
   - wait: 1s

@@ -3,6 +3,7 @@
 # Expected: Full log truncation expected
 version: 1
 target: kafka
+seed: 2
 cluster: {voters: 5, spares: 2}
 snapshot: {interval: 7}
 steps:

@@ -3,6 +3,7 @@
 # Expected: but it had acknowledged
 version: 1
 target: kafka
+seed: 2
 traffic: {value_bytes: 9000}
 steps:
   - elect: A

@@ -2,6 +2,7 @@
 # Expected: but it had acknowledged index 1
 version: 1
 target: ratis
+seed: 2
 library: {log_async-flush_enabled: true}
 steps:
   - write: 3

@@ -2,6 +2,7 @@
 # Expected: A answered a read
 version: 1
 target: ratis
+seed: 2
 traffic: {clients: 8, read_percent: 80}
 steps:
   - elect: A

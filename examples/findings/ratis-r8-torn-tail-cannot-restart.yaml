@@ -2,6 +2,7 @@
 # Expected: ChecksumException
 version: 1
 target: ratis
+seed: 2
 library: {log_segment_size_max: 1000000}
 steps:
   - elect: A
