@@ -97,7 +97,6 @@ class KafkaIT {
 
   @Test
   void attributesATornWriteToItsCrashWindow() {
-    // The file's header records the wrong cause, a missing sync.
     Path file = Launcher.ROOT.resolve("cli/src/test/resources/kafka-torn-write.yaml");
     Evidence evidence =
         build.collectEvidence(

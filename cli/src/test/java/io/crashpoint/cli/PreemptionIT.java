@@ -102,7 +102,7 @@ class PreemptionIT {
                 mutant,
                 "--fail-fast",
                 "--seed",
-                1,
+                2,
                 "--threads",
                 2,
                 "--output",

@@ -82,6 +82,7 @@ class RatisIT {
             ConfigReader.parse(
                 "torn.yaml",
                 """
+                scenario_seed: 2
                 library: {log_segment_size_max: 1000000}
                 steps: [{elect: A}, {write: 1}, {catch_up: all}, {wait: 500ms},
                   {crash: {nodes: B, kind: enospc, at_call: 1}}, {snapshot: {nodes: B, wait: false}}, {wait: 4s},

@@ -148,7 +148,7 @@ class ThreadedTargetsIT {
   @Test
   void electionOfNamedNodeHidesNoStall() {
     Scenario scenario =
-        createJGroupsScenario("{scenario_seed: 6, steps: [{write: 3}, {elect: B}, {write: 3}]}");
+        createJGroupsScenario("{scenario_seed: 36, steps: [{write: 3}, {elect: B}, {write: 3}]}");
 
     assertThat(
             Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE)
@@ -203,6 +203,7 @@ class ThreadedTargetsIT {
         createJGroupsScenario(
             """
             steps:
+              - elect: A
               - write: 3
               - isolate: B
               - write: 3

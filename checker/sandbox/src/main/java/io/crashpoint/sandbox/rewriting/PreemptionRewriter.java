@@ -1,9 +1,9 @@
 package io.crashpoint.sandbox.rewriting;
 
-import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.concurrent.PreemptionCalls;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.ClassVisitor;

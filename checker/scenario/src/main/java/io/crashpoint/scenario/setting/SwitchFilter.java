@@ -1,6 +1,5 @@
 package io.crashpoint.scenario.setting;
 
-import io.crashpoint.trace.Digests;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;

@@ -1,11 +1,10 @@
 package io.crashpoint.simulator.network;
 
-import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.sandbox.tcp.TcpHost;
 import io.crashpoint.sandbox.tcp.TcpLinks;
 import io.crashpoint.sandbox.tcp.TcpNetwork;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
-import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.ProcessEnvironment;
@@ -134,7 +133,8 @@ public final class TcpTransport implements TcpLinks {
   @Override
   public int drawFirstSegmentBytes(int sender, int byteCount) {
     long draw = splits.drawNumber(sender);
-    return byteCount > 1 && network.hasFault(draw, Network.Decision.REORDERING, EnvironmentSettings.REORDER_PPM)
+    return byteCount > 1
+            && network.hasFault(draw, Network.Decision.REORDERING, EnvironmentSettings.REORDER_PPM)
         ? 1 + (int) KeyedRandom.scaleNumber(draw, byteCount - 2)
         : byteCount;
   }

@@ -1,14 +1,14 @@
 package io.crashpoint.simulator.node;
 
-import io.crashpoint.scenario.setting.SwitchFilter.Kind;
-import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Preemption;
 import io.crashpoint.scenario.setting.SwitchFilter;
+import io.crashpoint.scenario.setting.SwitchFilter.Kind;
 import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
@@ -218,8 +218,7 @@ public final class Preemptor implements PreemptionPolicy {
       boolean isContended) {
     long identity = pointIdentities.drawNumber(Digests.combine(0, pointHash));
     int methodHash = PreemptionPolicy.getMethodHash(pointHash);
-    Kind kind =
-        drawsSwitches ? drawSwitch(thread, runnableThreads, methodHash, isContended) : null;
+    Kind kind = drawsSwitches ? drawSwitch(thread, runnableThreads, methodHash, isContended) : null;
     if (kind == null || !filter.keepsMethod(createMethodId(methodHash))) {
       kind = findListedSwitch(identity);
     }

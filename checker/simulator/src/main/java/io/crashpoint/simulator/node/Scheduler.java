@@ -1,17 +1,15 @@
 package io.crashpoint.simulator.node;
 
-import io.crashpoint.sandbox.threads.ScheduledThread;
-import java.util.function.LongUnaryOperator;
-import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
-import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.target.TaskExecutor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when the tasks of one incarnation run, and accounts for the virtual time they take. */

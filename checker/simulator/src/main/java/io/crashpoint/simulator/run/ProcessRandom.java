@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 
 /**
  * The random draws of one incarnation: its library's own, and the latencies of its disk and its
- * executors. Until {@link #startStep}, they depend only on the node and the incarnation's number, so
- * a probe's recovery draws the same values as the real one.
+ * executors. Until {@link #startStep}, they depend only on the node and the incarnation's number,
+ * so a probe's recovery draws the same values as the real one.
  */
 public final class ProcessRandom {
   private static final int SLOT_COUNT = 256;
@@ -56,9 +56,9 @@ public final class ProcessRandom {
   }
 
   /**
-   * Records the mutation {@code call} of the thread with {@code threadKey}. For a sync, it returns a
-   * key of its file and the thread's previous mutation, which tells it from a sync that an
-   * edit has added.
+   * Records the mutation {@code call} of the thread with {@code threadKey}. For a sync, it returns
+   * a key of its file and the thread's previous mutation, which tells it from a sync that an edit
+   * has added.
    */
   public long recordMutation(StorageCall call, long threadKey) {
     int slot = (int) threadKey & (SLOT_COUNT - 1);

@@ -1,6 +1,5 @@
 package io.crashpoint.simulator.run;
 
-import io.crashpoint.trace.Digests;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.loops.SlowLoops;
@@ -17,6 +16,7 @@ import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.run;
 
-import java.util.function.LongConsumer;
-import java.util.ArrayList;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.run;
 
-import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Digests;
 import java.util.HashMap;

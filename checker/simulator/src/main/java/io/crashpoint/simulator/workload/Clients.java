@@ -420,7 +420,8 @@ public final class Clients {
     Command.Operation operation = Command.Operation.PUT;
     if (commandRandom.drawPercent(context.getSetting(TrafficSettings.DELETE_PERCENT))) {
       operation = Command.Operation.DELETE;
-    } else if (commandRandom.drawPercent(context.getSetting(TrafficSettings.COMPARE_AND_SET_PERCENT))) {
+    } else if (commandRandom.drawPercent(
+        context.getSetting(TrafficSettings.COMPARE_AND_SET_PERCENT))) {
       operation = Command.Operation.COMPARE_AND_SET;
     }
     byte[] value =

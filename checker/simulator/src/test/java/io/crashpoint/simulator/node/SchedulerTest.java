@@ -1,11 +1,10 @@
 package io.crashpoint.simulator.node;
 
-import io.crashpoint.simulator.run.KeyedRandom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
-import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.target.TaskExecutor;
 import java.util.ArrayList;
 import java.util.List;
