@@ -3,9 +3,11 @@ package io.crashpoint.targets.zookeeper;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
+import io.crashpoint.target.ProcessEnvironment;
 import io.crashpoint.target.SettingType;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
@@ -99,7 +101,10 @@ public final class ZooKeeperTarget implements Target {
 
   static List<String> formatServers(long nodes, String role) {
     return Arrays.stream(NodeSet.toArray(nodes))
-        .mapToObj(id -> "server.%s=node-%c:2888:3888:%s".formatted(id + 1, 'a' + id, role))
+        .mapToObj(
+            id ->
+                "server.%s=%s:2888:3888:%s"
+                    .formatted(id + 1, ProcessEnvironment.getHostName(id), role))
         .toList();
   }
 
@@ -121,6 +126,17 @@ public final class ZooKeeperTarget implements Target {
     ZooKeeperNode node = new ZooKeeperNode(environment);
     node.startServer();
     return node;
+  }
+
+  @Override
+  public boolean hasClients() {
+    return true;
+  }
+
+  @Override
+  public TargetClient openClient(ProcessEnvironment environment, int node) throws IOException {
+    setProperty("sasl.client", false);
+    return new KeyClient(environment, node);
   }
 
   private static void setProperty(String name, Object value) {
