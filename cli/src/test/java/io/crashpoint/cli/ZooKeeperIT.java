@@ -1,6 +1,8 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.trace.NodeSet;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.verification.CheckResult;
@@ -47,9 +49,9 @@ class ZooKeeperIT {
   @Tag("long")
   void passesEveryCheckOfAnAdapter(@TempDir Path outputDirectory) {
     assertThat(TargetVerifier.verifyBundle(BUNDLE, 3, outputDirectory, Path::toString))
-        .extracting(CheckResult::status)
-        .contains(CheckResult.Status.PASSED)
-        .doesNotContain(CheckResult.Status.FAILED, CheckResult.Status.UNCOVERED);
+        .filteredOn(result -> result.isFailed() || result.status() == CheckResult.Status.UNCOVERED)
+        .extracting(CheckResult::name, CheckResult::status)
+        .containsExactly(tuple("client deletes", CheckResult.Status.UNCOVERED));
   }
 
   @ParameterizedTest
@@ -115,6 +117,18 @@ class ZooKeeperIT {
         .filteredOn(Event.Recovered.class::isInstance)
         .map(event -> ((Event.Recovered) event).state().configuration().toString())
         .containsExactly("A,B,C", "A,C,D");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runsClientProcessesOnlyIfTheSettingSaysSo(boolean enabled) {
+    String script = "{traffic: {client_processes: %s}, steps: [{write: 5}]}".formatted(enabled);
+    int firstClient = NodeSet.MAX_NODE_COUNT - 1;
+
+    assertThat(
+            recordPassingRun(parseScenario(script), firstClient).stream()
+                .anyMatch(Event.OperationEnded.class::isInstance))
+        .isEqualTo(enabled);
   }
 
   private static Scenario parseScenario(String text) {

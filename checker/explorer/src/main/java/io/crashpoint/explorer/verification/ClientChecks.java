@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 
 /** The conformance checks of a target with clients. */
 final class ClientChecks {
-  private static final String TRAFFIC = "steps: [{write: 200}]";
+  private static final String TRAFFIC = "traffic: {client_processes: true}\nsteps: [{write: 200}]";
 
   private ClientChecks() {}
 

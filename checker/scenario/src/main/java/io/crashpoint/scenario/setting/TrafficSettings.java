@@ -19,6 +19,12 @@ public final class TrafficSettings {
   public static final Setting<Long> CLIENTS =
       GROUP.declareSetting(
           "traffic.clients", createInteger(1, 1_000), "1 | 1 3 8 | 2 4 8", "Concurrent clients.");
+  public static final Setting<Boolean> CLIENT_PROCESSES =
+      GROUP.declareSetting(
+          "traffic.client_processes",
+          ValueType.BOOLEAN,
+          "false | false false false true | false",
+          "Whether the target's client processes run too, which can triple a run's cost. At claim level CLIENTS they always do.");
   public static final Setting<Long> READ_PERCENT =
       GROUP.declareSetting(
           "traffic.read_percent",

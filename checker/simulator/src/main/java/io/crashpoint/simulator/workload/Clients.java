@@ -84,6 +84,7 @@ public final class Clients {
     boolean exclusive = context.getClaimLevel() == ClaimLevel.CLIENTS;
     processes =
         context.target().getTarget().hasClients()
+ && (exclusive || context.scenario().settings().getValue(TrafficSettings.CLIENT_PROCESSES))
             ? new ClientProcesses(
                 context, group, exclusive ? leaderDiscovery::recordAcknowledgement : node -> {})
             : null;
@@ -93,7 +94,7 @@ public final class Clients {
     }
   }
 
-  /** Returns the client processes, or null if the target has no clients. */
+  /** Returns the client processes, or null if the run has none. */
   public @Nullable ClientProcesses getProcesses() {
     return processes;
   }

@@ -1,5 +1,7 @@
 package io.crashpoint.targets.zookeeper;
 
+import org.apache.zookeeper.data.Stat;
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crashpoint.target.ProcessEnvironment;
@@ -26,12 +28,16 @@ final class KeyClient implements TargetClient {
             event -> {});
   }
 
-  /** ZooKeeper promises a linearizable read only after a write, since a sync needs no quorum. */
   @Override
   public @Nullable String readKey(String key) throws KeeperException, InterruptedException {
+    return readKey(key, new Stat());
+  }
+
+  /** ZooKeeper promises a linearizable read only after a write, since a sync needs no quorum. */
+  private @Nullable String readKey(String key, Stat stat) throws KeeperException, InterruptedException {
     session.setData("/", new byte[0], ANY_VERSION);
     try {
-      return new String(session.getData("/key-" + key, /* watch= */ false, null), UTF_8);
+      return new String(session.getData("/key-" + key, /* watch= */ false, stat), UTF_8);
     } catch (KeeperException.NoNodeException absent) {
       return null;
     }
@@ -39,12 +45,29 @@ final class KeyClient implements TargetClient {
 
   @Override
   public void writeKey(String key, String value) throws KeeperException, InterruptedException {
-    byte[] data = value.getBytes(UTF_8);
     try {
-      session.create("/key-" + key, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+      createKey(key, value);
     } catch (KeeperException.NodeExistsException exists) {
-      session.setData("/key-" + key, data, ANY_VERSION);
+      session.setData("/key-" + key, value.getBytes(UTF_8), ANY_VERSION);
     }
+  }
+
+  /** A concurrent write fails this call. No key is deleted, so a version is never reused. */
+  @Override
+  public @Nullable String compareAndExchange(String key, @Nullable String expected, String value)
+      throws KeeperException, InterruptedException {
+    Stat stat = new Stat();
+    String found = readKey(key, stat);
+    if (found == null && expected == null) {
+      createKey(key, value);
+    } else if (Objects.equals(found, expected)) {
+      session.setData("/key-" + key, value.getBytes(UTF_8), stat.getVersion());
+    }
+    return found;
+  }
+
+  private void createKey(String key, String value) throws KeeperException, InterruptedException {
+    session.create("/key-" + key, value.getBytes(UTF_8), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
   }
 
   @Override
