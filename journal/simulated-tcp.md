@@ -82,3 +82,10 @@ whole campaign has yet confirmed that every finding on gRPC replays.
 `elect` drops messages by kind, so on TCP it only waited. It now holds the bytes of the old leader, and those between other nodes
 than the candidates. With three voters, another node can still win with a candidate's vote, and a script retries. ZooKeeper
 prefers the highest id among equal logs, which no partition changes.
+
+## New addresses
+
+A node that returns at another address could be a step or a setting. A step would need a place in every generator that restarts a node.
+The setting `network.new_address_percent` reaches every restart, and draws from a stream for each node and start, so removing steps does not
+change the other draws. It shrinks only as a whole. A name resolves to the new address at once: the JDK's cache of 30 seconds is not
+simulated, since it only delays a correct library.

@@ -14,7 +14,7 @@ generated run makes one, and the model has no rule for it. A run also still lose
 - The claim level without indexes needs `Target.startClient`. Only tests call `Cluster.startClientProcess`. A client's id is at least the node count, but
   `RunSpectrum.nodeClocks` and the listeners index by node. `ClientProcess` has no log and no preemptor.
 - `Clients`, `ProgressSteps` and the liveness checks wait on applied indexes, and a probe waits for `reportRecovered`. Each needs a form without them.
-- A node cannot return at another address, a client cannot be partitioned, and a socket call is no preemption point.
+- A socket call is no preemption point.
 
 ## Several groups
 

@@ -1,6 +1,5 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.trace.NodeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -123,12 +122,25 @@ class ZooKeeperIT {
   @ValueSource(booleans = {false, true})
   void runsClientProcessesOnlyIfTheSettingSaysSo(boolean enabled) {
     String script = "{traffic: {client_processes: %s}, steps: [{write: 5}]}".formatted(enabled);
-    int firstClient = NodeSet.MAX_NODE_COUNT - 1;
+    int firstClient = 'Z' - 'A';
 
     assertThat(
             recordPassingRun(parseScenario(script), firstClient).stream()
                 .anyMatch(Event.OperationEnded.class::isInstance))
         .isEqualTo(enabled);
+  }
+
+  @Test
+  void findsALeaderAndAFollowerAtNewAddresses() {
+    String script =
+        """
+        network: {new_address_percent: 100}
+        steps: [{write: 2}, {crash: {nodes: [B, C], kind: process-kill}}, {restart: all}, {write: 2}]
+        """;
+
+    assertThat(recordPassingRun(parseScenario(script), B))
+        .filteredOn(Event.Recovered.class::isInstance)
+        .hasSize(2);
   }
 
   private static Scenario parseScenario(String text) {

@@ -81,6 +81,9 @@ public enum Capability {
   /** Any earlier message may arrive again, also after a restart of its sender or its receiver. */
   STALE_MESSAGES,
 
+  /** A node may restart at a new IP address, to which its host name then resolves. */
+  ADDRESS_CHANGES,
+
   // Promises that a check enforces
 
   /**
@@ -167,6 +170,7 @@ public enum Capability {
           FOREIGN_FILES,
           SHORT_READS,
           WALL_CLOCK_JUMPS,
+          ADDRESS_CHANGES,
           ANY_CLOCK_ORIGIN ->
           true;
       default -> level != ClaimLevel.CLIENTS;

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.names;
 
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.trace.Digests;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -34,7 +35,10 @@ public final class NameCalls {
 
   private NameCalls() {}
 
-  /** Returns a literal address, or an address in 10.0.0.0/8 that depends only on {@code host}. */
+  /**
+   * Returns a literal address, or that of {@code host}: first one in 10.0.0.0/8 that depends only
+   * on the name.
+   */
   @Replaces(InetAddress.class)
   public static InetAddress getByName(@Nullable String host) throws UnknownHostException {
     if (host == null || host.isEmpty() || host.equalsIgnoreCase("localhost")) {
@@ -53,8 +57,12 @@ public final class NameCalls {
       throw new UnknownHostException(host + ": Name or service not known");
     }
     long hash = name.chars().asLongStream().reduce(0, Digests::combine);
-    return InetAddress.getByAddress(
-        host, new byte[] {10, (byte) (hash >> 16), (byte) (hash >> 8), (byte) hash});
+    InetAddress initial =
+        InetAddress.getByAddress(
+            host, new byte[] {10, (byte) (hash >> 16), (byte) (hash >> 8), (byte) hash});
+    return Sandbox.getCurrent().getEnvironment() instanceof NameResolver resolver
+        ? InetAddress.getByAddress(host, resolver.getCurrentAddress(initial).getAddress())
+        : initial;
   }
 
   @Replaces(InetAddress.class)

@@ -271,7 +271,9 @@ public final class TcpEndpoint extends TcpSocket {
   }
 
   boolean canDeliver(Kind kind) {
+    InetAddress destination = Objects.requireNonNull(remoteAddress).getAddress();
     return host.canReach(remoteHost)
+        && (remoteHost == host || remoteHost.getAddress().equals(destination))
         && !(kind == Kind.SYN
             && findRemoteSocket() instanceof TcpListener remote
             && remote.isQueueFull());

@@ -5,6 +5,8 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,9 +22,11 @@ public final class TcpHost {
 
   private final TcpNetwork network;
   private final int id;
-  private final InetAddress address;
+  private final InetAddress initialAddress;
   private final Set<TcpSocket> openSockets = new LinkedHashSet<>();
   private final List<TcpSocket> boundSockets = new ArrayList<>();
+  private InetAddress address;
+  private int addressChangeCount;
   private boolean poweredOn = true;
   private int powerLossCount;
   private int allocatedPortCount;
@@ -32,6 +36,7 @@ public final class TcpHost {
     this.network = network;
     this.id = id;
     this.address = address;
+    initialAddress = address;
   }
 
   /** Returns the host of the running process; without one, the socket call is an escape. */
@@ -46,6 +51,26 @@ public final class TcpHost {
 
   public InetAddress getAddress() {
     return address;
+  }
+
+  /** Gives this host an unused address in 100.64.0.0/10. Nothing answers at the old one. */
+  public void changeAddress() {
+    addressChangeCount++;
+    int bits = 0x6440_0000 | ((addressChangeCount & 0x3fff) << 8) | id;
+    try {
+      address = InetAddress.getByAddress(ByteBuffer.allocate(Integer.BYTES).putInt(bits).array());
+    } catch (UnknownHostException exception) {
+      throw new IllegalStateException("four bytes are an address", exception);
+    }
+  }
+
+  /** Returns the present address of the host that first had {@code initial}, or {@code initial}. */
+  public InetAddress getCurrentAddress(InetAddress initial) {
+    return network.getCurrentAddress(initial);
+  }
+
+  InetAddress getInitialAddress() {
+    return initialAddress;
   }
 
   public void startProcess() {

@@ -27,6 +27,15 @@ public final class TcpNetwork {
     }
   }
 
+  InetAddress getCurrentAddress(InetAddress initial) {
+    for (TcpHost host : hosts) {
+      if (host.getInitialAddress().equals(initial)) {
+        return host.getAddress();
+      }
+    }
+    return initial;
+  }
+
   TcpLinks getLinks() {
     return links;
   }

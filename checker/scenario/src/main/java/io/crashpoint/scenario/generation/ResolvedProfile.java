@@ -54,6 +54,7 @@ record ResolvedProfile(
           Map.entry(EnvironmentSettings.FOREIGN_FILES, Set.of(Capability.FOREIGN_FILES)),
           Map.entry(EnvironmentSettings.SHORT_READS, Set.of(Capability.SHORT_READS)),
           Map.entry(EnvironmentSettings.REPLAY_PERCENT, Set.of(Capability.STALE_MESSAGES)),
+          Map.entry(EnvironmentSettings.NEW_ADDRESS_PERCENT, Set.of(Capability.ADDRESS_CHANGES)),
           Map.entry(FaultSettings.IO_ERRORS, Set.of(Capability.IO_ERROR_HANDLING)),
           Map.entry(FaultSettings.RESOURCE_LIMITS, Set.of(Capability.IO_ERROR_HANDLING)),
           Map.entry(FaultSettings.LOST_DISK_PERCENT, Set.of(Capability.LOST_DISK_RECOVERY)),

@@ -154,5 +154,12 @@ public final class EnvironmentSettings {
           "0 | 0 0 50 | 0",
           "Share of restarts after whose recovery old messages of every kind, to and from the node, arrive again, if the target supports it.");
 
+  public static final Setting<Long> NEW_ADDRESS_PERCENT =
+      GROUP.declareSetting(
+          "network.new_address_percent",
+          PERCENT,
+          "0 | 0 0 0 50 | 0",
+          "Share of restarts after which a node with simulated sockets has a new IP address, if the target supports it.");
+
   private EnvironmentSettings() {}
 }

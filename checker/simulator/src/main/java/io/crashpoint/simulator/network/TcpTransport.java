@@ -87,6 +87,19 @@ public final class TcpTransport implements TcpLinks {
     return host < nodeCount ? host : NodeSet.MAX_NODE_COUNT - 1 - (host - nodeCount);
   }
 
+  /** Prepares the {@code host} of {@code node}, which may return at a new address, for a start. */
+  public void startProcess(TcpHost host, int node, int earlierStartCount) {
+    long percent = context.getSetting(EnvironmentSettings.NEW_ADDRESS_PERCENT);
+    if (percent > 0
+        && earlierStartCount > 0
+        && context
+            .createRandom("address", (long) earlierStartCount * NodeSet.MAX_NODE_COUNT + node)
+            .drawPercent(percent)) {
+      host.changeAddress();
+    }
+    host.startProcess();
+  }
+
   /** Applies {@code filter} in addition to the partitions, until another is set. */
   public void setDropFilter(LinkFilter filter) {
     dropFilter = filter;

@@ -84,7 +84,8 @@ public final class Clients {
     boolean exclusive = context.getClaimLevel() == ClaimLevel.CLIENTS;
     processes =
         context.target().getTarget().hasClients()
- && (exclusive || context.scenario().settings().getValue(TrafficSettings.CLIENT_PROCESSES))
+                && (exclusive
+                    || context.scenario().settings().getValue(TrafficSettings.CLIENT_PROCESSES))
             ? new ClientProcesses(
                 context, group, exclusive ? leaderDiscovery::recordAcknowledgement : node -> {})
             : null;

@@ -93,6 +93,17 @@ class ClientLevelTest {
   }
 
   @Test
+  void onlyACachedAddressStallsWhenANodeReturnsAtANewOne() {
+    String steps = POWER_LOSS + "\nnetwork: {new_address_percent: 100}";
+
+    assertThat(runScript(1, "none", steps, RunListener.NONE).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(runScript(1, "cached-address", POWER_LOSS, RunListener.NONE).verdict())
+        .isEqualTo(Verdict.PASS);
+    assertThat(runScript(1, "cached-address", steps, RunListener.NONE).violation().message())
+        .contains("the cluster served no client", "NoRouteToHostException");
+  }
+
+  @Test
   void refusesClientsWithoutSimulatedSockets() {
     assertThatThrownBy(() -> FakeRuns.loadAdapter(CLASSES, "threads=simulated", List.of()))
         .hasMessageContaining("must say threads=simulated and sockets=simulated");

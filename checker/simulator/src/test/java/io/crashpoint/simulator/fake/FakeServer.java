@@ -9,6 +9,7 @@ import io.crashpoint.trace.Configuration;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 /** A key-value server whose node A holds all data. Other nodes forward their requests to it. */
 public final class FakeServer implements ServerTarget {
   private static final int PORT = 7000;
+  private static final Map<String, String> FIRST_ADDRESSES = new TreeMap<>();
 
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
@@ -59,7 +61,7 @@ public final class FakeServer implements ServerTarget {
                   String response =
                       environment.getNodeId() == 0
                           ? applyRequest(log, request, bug)
-                          : sendRequest(0, request);
+                          : sendRequest(ProcessEnvironment.getHostName(0), request);
                   new DataOutputStream(socket.getOutputStream()).writeUTF(response);
                 } catch (IOException exception) {
                   environment.writeLog(exception + "\n");
@@ -89,9 +91,9 @@ public final class FakeServer implements ServerTarget {
         .reduce("", (older, newer) -> newer);
   }
 
-  static String sendRequest(int node, String request) throws IOException {
+  static String sendRequest(String host, String request) throws IOException {
     try (Socket socket = new Socket()) {
-      socket.connect(new InetSocketAddress(ProcessEnvironment.getHostName(node), PORT), 500);
+      socket.connect(new InetSocketAddress(host, PORT), 500);
       socket.setSoTimeout(500);
       new DataOutputStream(socket.getOutputStream()).writeUTF(request);
       return new DataInputStream(socket.getInputStream()).readUTF();
@@ -99,21 +101,24 @@ public final class FakeServer implements ServerTarget {
   }
 
   @Override
-  public TargetClient openClient(ProcessEnvironment environment, int node) {
-    return new Client(node);
+  public TargetClient openClient(ProcessEnvironment environment, int node) throws IOException {
+    String host = ProcessEnvironment.getHostName(node);
+    FIRST_ADDRESSES.putIfAbsent(host, InetAddress.getByName(host).getHostAddress());
+    boolean cached = environment.getSettings().getLibrarySetting("bug").equals("cached-address");
+    return new Client(cached ? FIRST_ADDRESSES.get(host) : host);
   }
 
   /** Opens a connection for each call. */
-  public record Client(int node) implements TargetClient {
+  public record Client(String host) implements TargetClient {
     @Override
     public String readKey(String key) throws IOException {
-      String value = sendRequest(node, key);
+      String value = sendRequest(host, key);
       return value.isEmpty() ? null : value;
     }
 
     @Override
     public void writeKey(String key, String value) throws IOException {
-      sendRequest(node, key + " " + value + ";");
+      sendRequest(host, key + " " + value + ";");
     }
   }
 }

@@ -1,16 +1,16 @@
 package io.crashpoint.targets.zookeeper;
 
-import org.apache.zookeeper.data.Stat;
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crashpoint.target.ProcessEnvironment;
 import io.crashpoint.target.client.TargetClient;
 import java.io.IOException;
+import java.util.Objects;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
 /** ZooKeeper's client in a process of its own. A key is a znode. */
@@ -34,7 +34,8 @@ final class KeyClient implements TargetClient {
   }
 
   /** ZooKeeper promises a linearizable read only after a write, since a sync needs no quorum. */
-  private @Nullable String readKey(String key, Stat stat) throws KeeperException, InterruptedException {
+  private @Nullable String readKey(String key, Stat stat)
+      throws KeeperException, InterruptedException {
     session.setData("/", new byte[0], ANY_VERSION);
     try {
       return new String(session.getData("/key-" + key, /* watch= */ false, stat), UTF_8);
@@ -67,7 +68,8 @@ final class KeyClient implements TargetClient {
   }
 
   private void createKey(String key, String value) throws KeeperException, InterruptedException {
-    session.create("/key-" + key, value.getBytes(UTF_8), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+    session.create(
+        "/key-" + key, value.getBytes(UTF_8), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
   }
 
   @Override

@@ -41,7 +41,8 @@ public final class ZooKeeperTarget implements Target {
 
   @Override
   public Set<Capability> getCapabilities() {
-    return Set.of(Capability.REJOIN_AFTER_REMOVAL, Capability.SMALL_GROUPS);
+    return Set.of(
+        Capability.REJOIN_AFTER_REMOVAL, Capability.SMALL_GROUPS, Capability.ADDRESS_CHANGES);
   }
 
   /** The election and the client have fixed waits of up to a second. */
