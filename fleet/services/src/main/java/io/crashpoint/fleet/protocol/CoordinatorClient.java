@@ -15,6 +15,7 @@ import java.io.OutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,6 +63,12 @@ public final class CoordinatorClient {
   /** The leader writes a snapshot of the whole ledger before it sends the first byte. */
   private static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(10);
 
+  /**
+   * With the longest heartbeat interval, this stays below the 30 s for which a coordinator keeps an
+   * idle connection.
+   */
+  public static final Duration STANDBY_INTERVAL = Duration.ofSeconds(20);
+
   private static final int MIN_UPLINK_BYTES_PER_SECOND = 1_000;
   private static final int MIN_TIMEOUT_EXTENSION_SECONDS = 10;
 
@@ -81,6 +88,7 @@ public final class CoordinatorClient {
   private final HttpClient httpClient;
   private final AtomicInteger urlIndex = new AtomicInteger();
   private final Set<URI> refusingUrls;
+  private volatile long nextStandbyNanos = System.nanoTime();
 
   /** The timeouts since the last answer. */
   private final Map<String, Integer> timeoutCountsByPath = new ConcurrentHashMap<>();
@@ -140,6 +148,22 @@ public final class CoordinatorClient {
         }
         Thread.sleep(ThreadLocalRandom.current().nextInt(100, 500));
       }
+    }
+  }
+
+  /**
+   * Keeps a connection open to the coordinator that follows the current one; call it regularly.
+   * Otherwise a failure would start thousands of TLS handshakes at once, whose delay causes further
+   * timeouts and handshakes (journal/replicated-ledger.md).
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // Only the pooled connection matters.
+  public void refreshStandbyConnection() {
+    if (urls.size() > 1 && System.nanoTime() - nextStandbyNanos >= 0) {
+      nextStandbyNanos = System.nanoTime() + STANDBY_INTERVAL.toNanos();
+      URI url = urls.get(Math.floorMod(urlIndex.get() + 1, urls.size()));
+      httpClient.sendAsync(
+          HttpRequest.newBuilder(appendPath(url, "health")).timeout(STANDBY_INTERVAL).build(),
+          HttpResponse.BodyHandlers.discarding());
     }
   }
 

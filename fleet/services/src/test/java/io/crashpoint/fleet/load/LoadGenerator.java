@@ -66,7 +66,7 @@ public final class LoadGenerator {
   private final SSLContext tls = CoordinatorClient.createHttpClient(certificateFile).sslContext();
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
-          Runtime.getRuntime().availableProcessors(), NioIoHandler.newFactory());
+          Math.max(1, Runtime.getRuntime().availableProcessors() / 2), NioIoHandler.newFactory());
   private final AtomicLong longestIdleMillis = new AtomicLong();
   private final ExecutorService mergeThread = Executors.newSingleThreadExecutor();
   private final List<URI> urls;
@@ -84,9 +84,9 @@ public final class LoadGenerator {
   }
 
   /**
-   * The arguments are URLS WORKER_COUNT TASK_MILLIS TASK_COUNT LOG IDLE_FILE. Prints the campaign's
-   * id, and the number of merged outcomes. Each second, IDLE_FILE gets the time, and the longest
-   * wait between two tasks of a worker that ended in it.
+   * The arguments are URLS WORKER_COUNT TASK_MILLIS TASK_COUNT LOG IDLE_FILE SUBMITS. If SUBMITS is
+   * true, prints the campaign's id, and the number of merged outcomes. Each second, IDLE_FILE gets
+   * the time, and the longest wait between two tasks of a worker that ended in it.
    */
   public static void main(String[] arguments) throws Exception {
     LoadGenerator generator =
@@ -99,7 +99,7 @@ public final class LoadGenerator {
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
       LoadWorker worker = generator.new LoadWorker();
       worker.eventLoop.execute(worker::sendRequest);
-      Thread.sleep(3);
+      Thread.sleep(7);
     }
     PrintStream idleFile = new PrintStream(arguments[5], StandardCharsets.UTF_8);
     generator.eventLoops.scheduleAtFixedRate(
@@ -109,6 +109,9 @@ public final class LoadGenerator {
         0,
         1,
         TimeUnit.SECONDS);
+    if (!Boolean.parseBoolean(arguments[6])) {
+      return;
+    }
     String id =
         host.submitCampaign(
             new Submission(
@@ -171,12 +174,14 @@ public final class LoadGenerator {
   private final class LoadWorker {
     private final String id = UUID.randomUUID().toString();
     private final EventLoop eventLoop = eventLoops.next();
-    private final WorkerConnection connection =
-        new WorkerConnection(
-            eventLoop,
-            tls,
-            "Authorization: %s\r\n%s: %s\r\n"
-                .formatted(token.formatHeader(), CoordinatorClient.CHECKER_HEADER, checkerId));
+
+    /**
+     * The current connection is at the parity of {@code urlIndex}, and the other is the standby.
+     */
+    private final List<WorkerConnection> connections =
+        List.of(createConnection(), createConnection());
+
+    private long nextStandbyMillis;
     private final List<URI> ownUrls = new ArrayList<>(urls);
     private int urlIndex;
     private int timeoutCount;
@@ -215,9 +220,11 @@ public final class LoadGenerator {
     }
 
     private void postRequest(byte[] body) {
-      connection
-          .postExchange(
+      connections
+          .get(urlIndex % 2)
+          .sendRequest(
               ownUrls.get(urlIndex % urls.size()),
+              "POST " + CoordinatorClient.API_PATH + CoordinatorClient.EXCHANGE_PATH,
               body,
               CoordinatorClient.extendTimeout(
                   CoordinatorClient.WORK_TIMEOUT.plusSeconds(body.length >> 20),
@@ -252,6 +259,28 @@ public final class LoadGenerator {
               eventLoop);
     }
 
+    private WorkerConnection createConnection() {
+      return new WorkerConnection(
+          eventLoop,
+          tls,
+          "Authorization: %s\r\n%s: %s\r\n"
+              .formatted(token.formatHeader(), CoordinatorClient.CHECKER_HEADER, checkerId));
+    }
+
+    private void refreshStandbyConnection() {
+      if (urls.size() > 1 && System.currentTimeMillis() >= nextStandbyMillis) {
+        nextStandbyMillis =
+            System.currentTimeMillis() + CoordinatorClient.STANDBY_INTERVAL.toMillis();
+        connections
+            .get((urlIndex + 1) % 2)
+            .sendRequest(
+                ownUrls.get((urlIndex + 1) % urls.size()),
+                "GET /health",
+                new byte[0],
+                CoordinatorClient.STANDBY_INTERVAL);
+      }
+    }
+
     private void scheduleRequest(long delayMillis) {
       nextRequest = eventLoop.schedule(this::sendRequest, delayMillis, TimeUnit.MILLISECONDS);
     }
@@ -265,17 +294,19 @@ public final class LoadGenerator {
         TaskKey key = completion.lease().getKey();
         completion = null;
         try {
-          new Acknowledgement(
-                  Acknowledgement.FORMAT_VERSION,
-                  key.campaignId(),
-                  key.taskId(),
-                  key.taskId(),
-                  outcome,
-                  startedAtMillis,
-                  elapsedMillis,
-                  0,
-                  System.currentTimeMillis())
-              .appendLine(log);
+          synchronized (log) {
+            new Acknowledgement(
+                    Acknowledgement.FORMAT_VERSION,
+                    key.campaignId(),
+                    key.taskId(),
+                    key.taskId(),
+                    outcome,
+                    startedAtMillis,
+                    elapsedMillis,
+                    0,
+                    System.currentTimeMillis())
+                .appendLine(log);
+          }
         } catch (IOException exception) {
           exception.printStackTrace();
           System.exit(3);
@@ -287,6 +318,7 @@ public final class LoadGenerator {
               (campaignId, revision) ->
                   reports.put(campaignId, new Exchange.CampaignReport(revision, true, taskMillis)));
       response.leases().forEach(this::startTask);
+      refreshStandbyConnection();
       scheduleRequest(lease == null ? 0 : response.heartbeatMillis());
     }
 

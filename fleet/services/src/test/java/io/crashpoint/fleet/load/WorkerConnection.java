@@ -1,6 +1,5 @@
 package io.crashpoint.fleet.load;
 
-import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -50,16 +49,16 @@ final class WorkerConnection {
     this.headers = headers;
   }
 
-  CompletableFuture<Response> postExchange(URI url, byte[] body, Duration timeout) {
+  CompletableFuture<Response> sendRequest(
+      URI url, String methodAndPath, byte[] body, Duration timeout) {
+    if (response != null && !response.isDone()) {
+      connectedUrl = null;
+    }
     CompletableFuture<Response> pending = new CompletableFuture<>();
     response = pending;
     byte[] head =
-        "POST %s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: %d\r\n\r\n"
-            .formatted(
-                CoordinatorClient.API_PATH + CoordinatorClient.EXCHANGE_PATH,
-                url.getAuthority(),
-                headers,
-                body.length)
+        "%s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: %d\r\n\r\n"
+            .formatted(methodAndPath, url.getAuthority(), headers, body.length)
             .getBytes(StandardCharsets.US_ASCII);
     if (channel != null && channel.isActive() && url.equals(connectedUrl)) {
       channel.writeAndFlush(Unpooled.wrappedBuffer(head, body));
