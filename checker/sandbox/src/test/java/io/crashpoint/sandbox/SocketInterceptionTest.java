@@ -3,6 +3,10 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.sandbox.threads.PreemptionPolicy;
+import java.util.Collection;
+import java.util.ArrayList;
 import io.crashpoint.sandbox.fixture.MessageClaimingTarget;
 import io.crashpoint.sandbox.fixture.RareCallLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -65,6 +69,45 @@ class SocketInterceptionTest {
                     .doesNotContain("Optional", "ThreadScheduler", "junit"));
     assertThat(forms.get(1).toString())
         .contains("java.io.IOException: outer", "Caused by: java.lang.Error: inner");
+  }
+
+  @Test
+  void eachProcessHasItsOwnLoggersWhichWriteToItsLog() {
+    for (int run = 0; run < 2; run++) {
+      FixtureNode node = new FixtureNode(1);
+
+      assertThat(node.callMethod(target, "NettyLibrary.logToFile")).isEqualTo(0);
+      assertThat(node.getLog()).contains("INFO started").doesNotContain("hidden");
+    }
+  }
+
+  @Test
+  void socketCallIsAPreemptionPoint() {
+    List<String> sites = new ArrayList<>();
+    FixtureNode node = new FixtureNode(1);
+    node.getScheduler()
+        .setPreemptionPolicy(
+            new PreemptionPolicy() {
+              @Override
+              public boolean noteAccess(ScheduledThread thread, Object object, String site) {
+                return false;
+              }
+
+              @Override
+              public long chooseDelay(
+                  ScheduledThread thread,
+                  Collection<ScheduledThread> runnableThreads,
+                  String site,
+                  int methodHash,
+                  boolean isContended) {
+                sites.add(site);
+                return NO_SWITCH;
+              }
+            });
+
+    node.callMethod(target, "SocketPrograms.runProgram", "compareAddresses");
+
+    assertThat(sites).anyMatch(site -> site.startsWith("SocketPrograms.compareAddresses("));
   }
 
   @Test

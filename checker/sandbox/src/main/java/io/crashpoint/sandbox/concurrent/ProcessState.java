@@ -1,12 +1,15 @@
 package io.crashpoint.sandbox.concurrent;
 
+import java.util.logging.Logger;
+import java.util.HashMap;
+import java.util.Map;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.threads.StaticFields;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The static fields of {@code Thread}, for one incarnation. */
+/** The static fields of {@code Thread} and {@code Logger}, for one incarnation. */
 public final class ProcessState extends StaticFields {
   /** The index of this class among those with static fields per incarnation. */
   public static final int INDEX = 0;
@@ -15,6 +18,12 @@ public final class ProcessState extends StaticFields {
   SimulatedThread.@Nullable UncaughtExceptionHandler defaultExceptionHandler;
 
   private @Nullable ClassLoader targetLoader;
+  private final Map<String, Logger> loggers = new HashMap<>();
+
+  /** Returns the running process's loggers of {@code java.util.logging}, by name. */
+  public static Map<String, Logger> getLoggers() {
+    return getCurrent().loggers;
+  }
 
   static ProcessState getCurrent() {
     return (ProcessState) getInstance(INDEX, ProcessState.class);

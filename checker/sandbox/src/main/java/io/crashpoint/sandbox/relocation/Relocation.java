@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.relocation;
 
+import io.crashpoint.sandbox.files.NodeLogHandler;
 import io.crashpoint.sandbox.concurrent.FutureState;
 import io.crashpoint.sandbox.concurrent.JdkInternals;
 import io.crashpoint.sandbox.concurrent.SimulatedInheritableThreadLocal;
@@ -61,6 +62,8 @@ public final class Relocation extends Remapper {
           Map.entry("java/lang/ScopedValue$CallableOp", SimulatedScopedValue.CallableOp.class),
           Map.entry("java/util/concurrent/ThreadFactory", SimulatedThreadFactory.class),
           Map.entry("java/util/concurrent/Future$State", FutureState.class),
+          Map.entry("java/util/logging/ConsoleHandler", NodeLogHandler.class),
+ Map.entry("java/util/logging/FileHandler", NodeLogHandler.class),
           Map.entry("java/lang/ThreadGroup", SimulatedThreadGroup.class),
           Map.entry("java/lang/ThreadLocal", SimulatedThreadLocal.class),
           Map.entry("java/lang/InheritableThreadLocal", SimulatedInheritableThreadLocal.class),

@@ -22,12 +22,15 @@ import org.objectweb.asm.tree.MethodNode;
 final class PreemptionRewriter extends ClassNode {
   private static final String SITE = "Ljava/lang/String;I)V";
 
-  /** Matches {@code owner.name} of the calls on locks, queues, atomic variables and files. */
+  /** Matches {@code owner.name} of the calls on locks, queues, atomic variables, files and sockets. */
   private static final Pattern SYNCHRONIZING_CALLS =
       Replacements.compileAlternatives(
           Sandbox.RELOCATION_PREFIX + "java/util/concurrent/",
           "java/util/concurrent/(atomic/|ConcurrentMap\\.|Executor\\.)",
           "java/lang/invoke/VarHandle\\.",
+          "java/n(et|io/channels)/(Server)?Socket(Channel)?\\.(accept|close|connect|read|shutdown|write)",
+          "java/nio/channels/Select(or|ionKey)\\.(cancel|close|interestOps|select(Now)?$|wakeup)",
+          ".*netty/channel/\\w+\\.(close|flush|write)",
           "java/nio/(file/Files|channels/FileChannel)\\.",
           "java/io/(RandomAccessFile|FileOutputStream|FileDescriptor)\\.",
           "java/io/File\\.(delete|renameTo|exists|list|mkdir)");
