@@ -9,12 +9,11 @@ generated run makes one, and the model has no rule for it. A run also still lose
 
 ## Whole servers
 
-[Simulated TCP](simulated-tcp.md) and client processes exist.
+[The claim level without indexes](client-histories.md) lacks these:
 
-- The claim level without indexes needs `Target.startClient`. Only tests call `Cluster.startClientProcess`. A client's id is at least the node count, but
-  `RunSpectrum.nodeClocks` and the listeners index by node. `ClientProcess` has no log and no preemptor.
-- `Clients`, `ProgressSteps` and the liveness checks wait on applied indexes, and a probe waits for `reportRecovered`. Each needs a form without them.
-- A socket call is no preemption point.
+- `Attributor` has no trial for `not-linearizable`, so its signature is the sub-case alone.
+- `java.net.http.HttpClient` is an escape. Its implementation differs between JDKs, so it needs a stand-in on simulated sockets.
+- A write through a socket's stream is no preemption point, since the call names only `OutputStream`. Client processes are not preempted.
 
 ## Several groups
 

@@ -86,6 +86,11 @@ public abstract class ForwardingTarget implements Target {
   }
 
   @Override
+  public boolean needsSynchronizedClocks() {
+    return delegate.needsSynchronizedClocks();
+  }
+
+  @Override
   public boolean usesSockets() {
     return delegate.usesSockets();
   }

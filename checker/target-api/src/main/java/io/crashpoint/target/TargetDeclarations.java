@@ -63,6 +63,14 @@ public interface TargetDeclarations {
   }
 
   /**
+   * Returns whether the nodes need clocks that agree, as for leases or a check of the skew. {@code
+   * clock.offset} and {@code clock.skew_percent} then have no effect.
+   */
+  default boolean needsSynchronizedClocks() {
+    return false;
+  }
+
+  /**
    * Returns whether the library stores the commands in a state and in snapshots of its own. The
    * adapter then applies to the {@link KeyValueStateMachine} what the node serves, and reads each
    * recovered command back as an entry. It marks a snapshot with {@link

@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Invariant: the operations of client processes on each key have a sequential order that respects
@@ -33,6 +35,7 @@ public final class ClientHistoryRules {
   /** For each key with an acknowledged write, the time of the first acknowledgement. */
   private final Map<String, Long> firstWriteTimes = new HashMap<>();
 
+  private final NavigableSet<Long> powerLossTimes = new TreeSet<>();
   private long time;
   private long acknowledgedWriteCount;
   private boolean writeRead;
@@ -40,6 +43,11 @@ public final class ClientHistoryRules {
 
   public ClientHistoryRules(Model model) {
     this.model = model;
+  }
+
+  /** A power loss only selects the sub-case, so that its mute hides no stale read. */
+  public void recordPowerLoss() {
+    powerLossTimes.add(time++);
   }
 
   public void recordRequest(Event.OperationStarted request) {
@@ -50,7 +58,8 @@ public final class ClientHistoryRules {
       throw new IllegalArgumentException(
           "value '%s' is written to key '%s' twice".formatted(request.value(), request.key()));
     }
-    KeyHistory history = historiesByKey.computeIfAbsent(request.key(), key -> new KeyHistory());
+    KeyHistory history =
+        historiesByKey.computeIfAbsent(request.key(), key -> new KeyHistory(powerLossTimes));
     if (pendingCalls.put(request.callId(), history.addRequest(request, time++)) != null) {
       throw new IllegalArgumentException("call_id " + request.callId() + " is started twice");
     }
@@ -69,7 +78,8 @@ public final class ClientHistoryRules {
       return;
     }
     String key = call.request.key();
-    KeyHistory history = historiesByKey.computeIfAbsent(key, absent -> new KeyHistory());
+    KeyHistory history =
+        historiesByKey.computeIfAbsent(key, absent -> new KeyHistory(powerLossTimes));
     history.addResponse(call, response, time++);
     lastResponsesByKey.put(key, new Position(client.id, client.incarnation, client.sequence));
     if (response.result() == Event.OperationResult.SUCCEEDED) {

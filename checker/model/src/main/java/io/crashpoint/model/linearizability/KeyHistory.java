@@ -9,6 +9,7 @@ import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +75,15 @@ final class KeyHistory {
   /** The calls with a known result, in the order of their responses. */
   private final List<Call> answeredCalls = new ArrayList<>();
 
+  private final NavigableSet<Long> powerLossTimes;
+
   private int checkedCount;
   private boolean undecided;
   private boolean violated;
+
+  KeyHistory(NavigableSet<Long> powerLossTimes) {
+    this.powerLossTimes = powerLossTimes;
+  }
 
   Call addRequest(Event.OperationStarted request, long time) {
     Call call = new Call(request, time);
@@ -156,7 +163,9 @@ final class KeyHistory {
         .map(
             write ->
                 new Defect(
-                    SubCase.COMPLETED_WRITE_MISSING,
+                    powerLossTimes.subSet(write.startTime, culprit.endTime).isEmpty()
+                        ? SubCase.COMPLETED_WRITE_MISSING
+                        : SubCase.WRITE_MISSING_AFTER_POWER_LOSS,
                     "saw " + text + ", which began after " + describeCall(write)))
         .orElseGet(
             () ->

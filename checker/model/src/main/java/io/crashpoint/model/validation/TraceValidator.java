@@ -135,6 +135,9 @@ public final class TraceValidator implements EventSink {
     state.sequence = sequence;
     state.counters.eventCount++;
 
+    if (event instanceof Event.Crashed crash && crash.powerLoss()) {
+      clientHistory.recordPowerLoss();
+    }
     model.history.captureRecorded |= event instanceof Event.SnapshotCaptured;
     try {
       if (event instanceof Event.OperatorAction action) {

@@ -1,12 +1,12 @@
 package io.crashpoint.sandbox.concurrent;
 
-import java.util.logging.Logger;
-import java.util.HashMap;
-import java.util.Map;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.TargetLoader;
 import io.crashpoint.sandbox.threads.StaticFields;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** The static fields of {@code Thread} and {@code Logger}, for one incarnation. */

@@ -1,6 +1,5 @@
 package io.crashpoint.sandbox.relocation;
 
-import io.crashpoint.sandbox.files.NodeLogHandler;
 import io.crashpoint.sandbox.concurrent.FutureState;
 import io.crashpoint.sandbox.concurrent.JdkInternals;
 import io.crashpoint.sandbox.concurrent.SimulatedInheritableThreadLocal;
@@ -13,6 +12,7 @@ import io.crashpoint.sandbox.concurrent.SimulatedThreadGroup;
 import io.crashpoint.sandbox.concurrent.SimulatedThreadLocal;
 import io.crashpoint.sandbox.concurrent.StrongReferences;
 import io.crashpoint.sandbox.concurrent.ThreadBuilder;
+import io.crashpoint.sandbox.files.NodeLogHandler;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.Arrays;
 import java.util.Map;
@@ -63,7 +63,7 @@ public final class Relocation extends Remapper {
           Map.entry("java/util/concurrent/ThreadFactory", SimulatedThreadFactory.class),
           Map.entry("java/util/concurrent/Future$State", FutureState.class),
           Map.entry("java/util/logging/ConsoleHandler", NodeLogHandler.class),
- Map.entry("java/util/logging/FileHandler", NodeLogHandler.class),
+          Map.entry("java/util/logging/FileHandler", NodeLogHandler.class),
           Map.entry("java/lang/ThreadGroup", SimulatedThreadGroup.class),
           Map.entry("java/lang/ThreadLocal", SimulatedThreadLocal.class),
           Map.entry("java/lang/InheritableThreadLocal", SimulatedInheritableThreadLocal.class),

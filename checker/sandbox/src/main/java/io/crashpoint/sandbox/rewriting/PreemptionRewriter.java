@@ -22,7 +22,9 @@ import org.objectweb.asm.tree.MethodNode;
 final class PreemptionRewriter extends ClassNode {
   private static final String SITE = "Ljava/lang/String;I)V";
 
-  /** Matches {@code owner.name} of the calls on locks, queues, atomic variables, files and sockets. */
+  /**
+   * Matches {@code owner.name} of the calls on locks, queues, atomic variables, files and sockets.
+   */
   private static final Pattern SYNCHRONIZING_CALLS =
       Replacements.compileAlternatives(
           Sandbox.RELOCATION_PREFIX + "java/util/concurrent/",

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Target;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.ProtocolProfile;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -33,6 +36,28 @@ class ConnectionResetsTest {
     assertThat(generateSteps(new TestTarget()))
         .anyMatch(Step.Redeliver.class::isInstance)
         .noneMatch(Step.ResetConnections.class::isInstance);
+  }
+
+  @Test
+  void onlyAServerWithoutIndexesGetsResetsOfItsLeaderDuringBursts() {
+    List<Step> steps =
+        generateSteps(
+            new TestTarget() {
+              @Override
+              public boolean hasClients() {
+                return true;
+              }
+
+              @Override
+              public ProtocolProfile getProtocolProfile() {
+                return ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.CLIENTS);
+              }
+            });
+
+    int index = steps.indexOf(new Step.ResetConnections(Nodes.LEADER, 0));
+    assertThat(index).isPositive();
+    assertThat(List.of(steps.get(index - 2), steps.get(index + 1)))
+        .allMatch(Step.Burst.class::isInstance);
   }
 
   private static List<Step> generateSteps(Target target) {

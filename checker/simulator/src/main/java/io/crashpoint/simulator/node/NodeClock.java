@@ -12,9 +12,13 @@ record NodeClock(long offsetMillis, long ratePercent) {
 
   static NodeClock drawClock(RunContext context, int nodeId) {
     RandomStream random = context.createRandom("clock", nodeId);
-    long skewPercent = context.getSetting(EnvironmentSettings.CLOCK_SKEW_PERCENT);
+    boolean synchronizedClocks = context.target().getTarget().needsSynchronizedClocks();
+    long skewPercent =
+        synchronizedClocks ? 0 : context.getSetting(EnvironmentSettings.CLOCK_SKEW_PERCENT);
     long maxOffsetMillis =
-        context.getMicros(EnvironmentSettings.CLOCK_OFFSET) / ValueType.MILLISECOND;
+        synchronizedClocks
+            ? 0
+            : context.getMicros(EnvironmentSettings.CLOCK_OFFSET) / ValueType.MILLISECOND;
     return new NodeClock(
         context.getSetting(EnvironmentSettings.CLOCK_ORIGIN)
             + random.drawBetween(0, maxOffsetMillis),

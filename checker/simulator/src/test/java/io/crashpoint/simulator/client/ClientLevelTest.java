@@ -15,6 +15,7 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeServer;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -40,7 +41,7 @@ class ClientLevelTest {
   void finalReadsFindALostWrite() {
     RunOutcome outcome = runScript(1, "no-sync", POWER_LOSS, RunListener.NONE);
 
-    assertThat(outcome.violation().cause()).isEqualTo("completed-write-missing");
+    assertThat(outcome.violation().cause()).isEqualTo("write-missing-after-power-loss");
   }
 
   @Test
@@ -101,6 +102,24 @@ class ClientLevelTest {
         .isEqualTo(Verdict.PASS);
     assertThat(runScript(1, "cached-address", steps, RunListener.NONE).violation().message())
         .contains("the cluster served no client", "NoRouteToHostException");
+  }
+
+  @Test
+  void synchronizedClocksAgree() {
+    List<String> lines = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          @Override
+          public void onLog(long timeMicros, int node, String text) {
+            lines.add(text);
+          }
+        };
+
+    runScript(3, "none", "[{write: 1}]", listener);
+
+    assertThat(lines.subList(0, 3))
+        .containsOnly(lines.get(0))
+        .allMatch(line -> line.startsWith("starts at"));
   }
 
   @Test

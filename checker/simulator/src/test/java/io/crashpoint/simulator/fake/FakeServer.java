@@ -38,6 +38,11 @@ public final class FakeServer implements ServerTarget {
   }
 
   @Override
+  public boolean needsSynchronizedClocks() {
+    return true;
+  }
+
+  @Override
   public void formatNode(NodeEnvironment environment, Configuration voters) throws IOException {
     Files.createFile(environment.getDataDirectory().resolve("log"));
   }
@@ -45,6 +50,7 @@ public final class FakeServer implements ServerTarget {
   @Override
   public AutoCloseable startServer(NodeEnvironment environment) throws IOException {
     String bug = environment.getSettings().getLibrarySetting("bug");
+    environment.writeLog("starts at " + System.currentTimeMillis());
     Path log = environment.getDataDirectory().resolve("log");
     if (bug.equals("no-restart") && Files.size(log) > 0) {
       throw new IOException("the log is not empty");

@@ -1,0 +1,74 @@
+# Checking servers through their clients
+
+## Problem
+
+Every claim level needed a log index, the checker's state machine inside the server, and a read-back. A whole server offers none of
+them. The prototype's ZooKeeper adapter had 375 lines, and its client lived inside a node, so it died with that node.
+
+## The adapter
+
+| Choice | Alternative | Why |
+|---|---|---|
+| Blocking calls, one thread for each client | Callbacks | Most client libraries block, and an adapter is then two short methods |
+| Every exception is an unknown outcome, except `RefusedException` | A result type | The default is sound |
+| A call that does not return is left blocked | Killing its process | A late reply still counts, and the library's own retries run. A new process would initialize its classes again |
+| `startServer` returns at the end of the local recovery | Guessing that end from idle disks or a bound port | `raft-server` binds before it has recovered. A probe and a cluster must agree on the end, or their findings differ |
+| Clients are independent of the claim level | A level that the others include | An adapter with a read-back keeps its own commands, and the clients use other keys |
+| The second client process is cut off by `isolate` | A step of its own | Every partition tests both sides, and shrinks as one step |
+
+## The rule
+
+The search for an order came from `raft-server`'s load test. A search at each response is quadratic in a key's operations. So a key
+is searched when its history has grown by a sixteenth, and at the end. Every prefix of a linearizable history is linearizable, so a
+bisection then finds the first wrong response. The search's own blocking operation was no use for the message: one of its
+reductions delays a write until the old value's readers are done, so it names the write, and not the stale read.
+
+I considered cutting a history at a read that overlaps nothing. That is inexact after a delete with an unknown outcome.
+
+## Liveness without indexes
+
+"Every member applies a write" cannot be observed. "Every node answers a read" is false for a server whose followers refuse, and
+empty for one whose followers forward. So each voter must serve in a bare majority. Isolating the leader first takes two rounds with
+three voters, and lets the final reads reach up to three nodes' states. In a profile of 40 runs, the rounds took 15% of the
+samples, and probes 29%.
+
+## Schedules
+
+The existing templates aim at single nodes, because higher levels judge each restart. With them, the mutant `ack-before-log-sync`
+took 110 runs. Three further templates in each run put a fault of the leader, or of all nodes, among requests in flight, or
+make a majority rely on a restarted node. It then took 4 runs. That is one seed each.
+
+The mutants of `mutants/server/` were written with sight of the checker.
+
+## Attribution
+
+A probe runs one node alone, and cannot tell what clients will miss. I considered repeating the run with each lost file role
+treated as synced. Any such change shifts all later timing, so a stale read would often vanish too, and be blamed on a sync.
+The sub-case only says whether a power loss lay between the write and the read.
+
+## The control
+
+`raft-server` needed these to run:
+
+| Obstacle | Fix |
+|---|---|
+| It forwarded with the JDK's HTTP client, which is an escape | It uses Netty, which it already had. A stand-in for that client would have left the real one unchecked |
+| picocli creates a `Path` by reflection | The adapter starts `NodeProcess`, below the parser |
+| `unix:ctime` | The simulated disk returns the modification time |
+| Netty 4.2 searches its stack for `<clinit>` | [Fixed](bugs/moved-static-initializer-has-another-name.md) |
+
+Its first 100 runs found [a bug of the server](bugs/torn-state-file-prevents-server-start.md).
+
+## Berkeley DB JE
+
+I adapted JE 18.3.12 in about 80 lines, with a socket server around its API. I wrote the checker's side too, so this is no trial of
+the manual. Four things blocked it:
+
+| Obstacle | Fix |
+|---|---|
+| It always opens a `FileHandler` | That writes to the node's log |
+| Its watch service | JE's own `je.log.detectFileDelete=false` |
+| It refuses a peer whose clock differs by seconds | `needsSynchronizedClocks` |
+| Runs differed, and it flooded the console | Each process has its own `java.util.logging` loggers. JE adds a handler only to a logger that lacks it |
+
+It then passed `verify-target` with four generated runs.
