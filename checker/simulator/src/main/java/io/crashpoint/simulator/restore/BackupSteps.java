@@ -169,7 +169,7 @@ final class BackupSteps {
   private boolean isRestorable(BackupFile file, int voter, long voters) {
     return ToolProcess.runTool(
             context,
-            voter,
+            group.getCluster().getNode(voter),
             DiskImage.EMPTY,
             null,
             tools.createRestoreCall(voter, voters, file.openPath()))

@@ -168,7 +168,7 @@ public final class RestoreSteps {
       Path damagedFile = operator.backup.openDamagedPath(random);
       ToolProcess.Result result =
           ToolProcess.runTool(
-              context, voter, image, null, tools.createRestoreCall(voter, voters, damagedFile));
+              context, cluster.getNode(voter), image, null, tools.createRestoreCall(voter, voters, damagedFile));
       if (result.returned() || result.hung()) {
         return result;
       }

@@ -1,5 +1,9 @@
 package io.crashpoint.simulator.restore;
 
+import io.crashpoint.simulator.cluster.ClusterNode;
+import java.util.List;
+import io.crashpoint.simulator.node.StallDiagnosis;
+
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
@@ -41,6 +45,7 @@ final class ToolProcess implements IncarnationHost {
       @Nullable FailureCause failure,
       boolean hung) {}
 
+  private final ClusterNode node;
   private final Incarnation process;
   private final Step.@Nullable InterruptTool fault;
   private long mutationCount;
@@ -51,15 +56,16 @@ final class ToolProcess implements IncarnationHost {
   private @Nullable DiskState finalState;
 
   private ToolProcess(
-      RunContext context, int node, DiskImage image, Step.@Nullable InterruptTool fault) {
+      RunContext context, ClusterNode node, DiskImage image, Step.@Nullable InterruptTool fault) {
     this.fault = fault;
-    process = new Incarnation(context, this, node, 0, image);
+    this.node = node;
+    process = new Incarnation(context, this, node.getId(), 0, image);
   }
 
   /** Runs {@code call} on {@code image} while the cluster's time stands still. */
   static Result runTool(
       RunContext context,
-      int node,
+      ClusterNode node,
       DiskImage image,
       Step.@Nullable InterruptTool fault,
       Call call) {
@@ -76,8 +82,8 @@ final class ToolProcess implements IncarnationHost {
       if (ownContext.queue().isHalted()) {
         context.queue().haltRun(); // An undecided loop makes the run inconclusive.
       }
-      tool.handleFailure(
-          Event.FailureKind.HUNG, new FailureCause("it did not return", "no return"));
+      FailureCause stall = new FailureCause("it did not return", "no return");
+      tool.handleFailure(Event.FailureKind.HUNG, new StallDiagnosis(stall, ownContext.queue().getNowMicros() / 2).explainStall(tool.process, List.of(), ""));
     }
     DiskState state = tool.endProcess();
     tool.process.releaseResources();
@@ -128,6 +134,11 @@ final class ToolProcess implements IncarnationHost {
       endProcess();
     }
     return faultInjected ? error : null;
+  }
+
+  @Override
+  public void writeLog(String text) {
+    node.writeLog(text);
   }
 
   @Override

@@ -54,7 +54,7 @@ final class ToolRunner {
       ToolProcess.Result result =
           ToolProcess.runTool(
               context,
-              Long.numberOfTrailingZeros(nodes),
+              group.getCluster().getNode(Long.numberOfTrailingZeros(nodes)),
               image,
               fault == null ? null : fault.step(),
               call);
@@ -80,7 +80,7 @@ final class ToolRunner {
     Configuration configuration = new Configuration(voters, 0, 0);
     return root ->
         getTools()
-            .restoreNode(new BackupTools.NewVoter(node, clusterNumber, configuration, root), file);
+            .restoreNode(new BackupTools.NewVoter(node, clusterNumber, configuration, context.scenario().library(), root), file);
   }
 
   /** Ends the run with the failure of {@code result}, and returns why its step is incomplete. */

@@ -1,5 +1,7 @@
 package io.crashpoint.target.optional;
 
+import java.util.Map;
+
 import io.crashpoint.trace.Configuration;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,7 +33,7 @@ public interface BackupTools {
 
   /** A voter of a new cluster, with the values that its {@code NodeEnvironment} will return. */
   record NewVoter(
-      int nodeId, int clusterNumber, Configuration initialConfiguration, Path dataDirectory) {}
+      int nodeId, int clusterNumber, Configuration initialConfiguration, Map<String, String> librarySettings, Path dataDirectory) {}
 
   Set<Feature> getFeatures();
 
