@@ -162,6 +162,32 @@ class BackupRestoreIT {
   }
 
   @Test
+  void requestedVotersLimitTheLostDisks() {
+    RunOutcome outcome =
+        runScript(
+            """
+            cluster: {voters: 5}, library: {catch_up_election_timeouts: 10000},
+            steps: [{elect: A}, {write: 2}, {pause: {nodes: A, duration: 50ms}},
+              {change_voters: {to: [A, B, C], until: requested}}, {lose_disk: B}, {lose_disk: C}]
+            """);
+
+    assertThat(outcome.message()).contains("no minority of the voters A,B,C");
+  }
+
+  @Test
+  void voterChangeWaitsForLostDisksThatWouldBeAMajority() {
+    RunOutcome outcome =
+        runScript(
+            """
+            cluster: {voters: 5},
+            steps: [{elect: A}, {write: 2}, {catch_up: all}, {isolate: [B, C]}, {lose_disk: B}, {lose_disk: C},
+              {change_voters: {to: [A, B, C], optional: true}}, {write: 2}, {heal: all}, {change_voters: [A, B, C]}]
+            """);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void twoCopiesFromAfterTheGroupGrewAreRolledBack() {
     RunOutcome outcome =
         runScript(

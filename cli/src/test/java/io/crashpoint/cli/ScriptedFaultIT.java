@@ -25,7 +25,7 @@ class ScriptedFaultIT {
           {crash: {nodes: B, at_call: 999}} | step 2 (crash: {nodes: B, at_call: 999}) injected no fault
           {crash: {nodes: B, at_call: 1, phase: install}} | before settle was only 0
           {crash: D} | step 2 (crash: D) injected no fault: none of its nodes was running
-          {lose_disk: B}, {lose_disk: C} | step 3 (lose_disk: C) injected no fault: at most one disk
+          {lose_disk: B}, {lose_disk: C} | step 3 (lose_disk: C) injected no fault: the lost disks B,C would be no minority
           """)
   void skippedFaultStepIsInconclusive(String steps, String expectedMessage) throws IOException {
     Launcher launcher = new Launcher(directory);

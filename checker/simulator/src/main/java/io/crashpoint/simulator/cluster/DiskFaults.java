@@ -117,6 +117,10 @@ public final class DiskFaults {
     }
   }
 
+  DiskLossBudget getBudget() {
+    return budget;
+  }
+
   /** An operator empties the disk of a node that has refused it. */
   private void handleOldDiskEvent(int node, Event event) {
     if (event instanceof Event.Failed) {

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.simulator.node.Replica;
+
 import io.crashpoint.model.NodeView;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.run.RunContext;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the disks that a cluster loses to those that its target claims to survive: one, or with
- * {@link Capability#MINORITY_DISK_LOSS} a minority of every voter set since the oldest copy.
+ * {@link Capability#MINORITY_DISK_LOSS} a minority of every voter set since the oldest copy. A
+ * later voter change that would break that waits until the nodes have caught up.
  */
 final class DiskLossBudget {
   private final RunContext context;
@@ -25,6 +28,9 @@ final class DiskLossBudget {
 
   /** For each node's latest copy, the index of a configuration that it knew to be committed. */
   private final Map<Integer, Long> copyIndexesByNode = new HashMap<>();
+
+  /** For each node that has not caught up since its loss, the last command saved before that. */
+  private final Map<Integer, Long> missedIndexesByNode = new HashMap<>();
 
   private long lostNodes;
   private long oldestCopyIndex = Long.MAX_VALUE;
@@ -67,9 +73,38 @@ final class DiskLossBudget {
     String refusal = lostNodes == 0 ? null : refuseFurtherLoss(nodes, copyIndex);
     if (refusal == null) {
       lostNodes = nodes;
+      missedIndexesByNode.put(node, cluster.getNode(node).getFirstValidator().getLastSavedCommandIndex());
       oldestCopyIndex = copyIndex;
     }
     return refusal;
+  }
+
+  /**
+   * Returns whether {@code voters} may be requested of {@code leader} now. If so, they count as in
+   * force for the rest of the run, since a request may take effect at any later time.
+   */
+  boolean admitRequest(ConsensusGroup group, ClusterNode leader, long voters) {
+    missedIndexesByNode.entrySet().removeIf(entry -> hasCaughtUp(group, entry.getKey(), entry.getValue()));
+    // A node that is no member joins like a spare, and no leader repairs it before that.
+    Configuration known = group.getValidator().getNodeView(leader.getId()).configuration();
+    long laggingMembers =
+        missedIndexesByNode.keySet().stream().mapToLong(NodeSet::createSingleton).sum()
+            & (known.voters() | known.outgoingVoters() | known.learners());
+    if (Long.bitCount(laggingMembers & voters) > 1 && !isMinority(laggingMembers, voters)) {
+      return false;
+    }
+    indexesByVoters.put(voters, Long.MAX_VALUE);
+    return true;
+  }
+
+  private boolean hasCaughtUp(ConsensusGroup group, int id, long missedIndex) {
+    ClusterNode node = cluster.getNode(id);
+    Replica replica = group.findReplica(node);
+    return replica != null && replica.isQuorumEligible() && group.getAppliedCommandIndex(node) >= missedIndex;
+  }
+
+  private static boolean isMinority(long nodes, long voters) {
+    return 2 * Long.bitCount(voters & nodes) < Long.bitCount(voters);
   }
 
   private @Nullable String refuseFurtherLoss(long nodes, long copyIndex) {
@@ -84,7 +119,7 @@ final class DiskLossBudget {
     return indexesByVoters.entrySet().stream()
         .filter(entry -> entry.getValue() >= copyIndex)
         .map(Map.Entry::getKey)
-        .filter(voters -> 2 * Long.bitCount(voters & nodes) >= Long.bitCount(voters))
+        .filter(voters -> !isMinority(nodes, voters))
         .min(Comparator.naturalOrder())
         .map(
             voters ->

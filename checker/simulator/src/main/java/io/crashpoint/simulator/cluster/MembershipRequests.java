@@ -56,10 +56,10 @@ public final class MembershipRequests {
     voterRequestListener = listener;
   }
 
-  /** Does nothing without a leader. */
+  /** Does nothing without a leader, or while lost disks would be no minority of {@code voters}. */
   public void changeVoters(long voters) {
     ClusterNode leader = group.getLeader();
-    if (leader == null) {
+    if (leader == null || !group.getCluster().getDiskFaults().getBudget().admitRequest(group, leader, voters)) {
       return;
     }
     voterRequestListener.accept(leader, voters);
