@@ -61,6 +61,7 @@ class RuleCoverageIT {
           steps: [{elect: A}, {write: 5}, back_up, {crash: all}, {elect: B}, {write: 3},
             {restore: {survivors: all}}, {wait: 50ms}, deliver_old, {write: 3}, {return_old_disk: B}]
           """,
+          "steps: [{elect: A}, {write: 5}, back_up, restore]",
           "steps: [{elect: A}, start_cycle, {write: 5}, repeat_cycle]",
           "snapshot: {interval: 10}, steps: [{elect: A}, start_cycle, {write: 5}, {repeat_cycle: {compact: false}}]");
 

@@ -69,7 +69,7 @@ public final class Distribution {
       faults.idle_percent           | 0                      | 5        | 0          | 0     |
       faults.cycle_percent          | 0                      | 0        | 0          | 100   | 50
       faults.majority_percent       | 0                      | 60       | 0          | 0     |
-      faults.restore_percent        | 0                      | 10       | 0          | 0     |
+      faults.restore_percent        | 0                      | 10       | 10         | 0     |
       faults.random_steps           | 0                      | 0        | 0          | 0     |
       faults.steady_state_percent   | 10                     | 30       | 10         | 10    |
       """;

@@ -38,6 +38,7 @@ final class RestoreGenerator {
   private final StepList steps;
   private final VoterChangeGenerator voterChanges;
   private final Set<Feature> features;
+  private boolean restored;
 
   RestoreGenerator(
       Settings settings,
@@ -88,6 +89,7 @@ final class RestoreGenerator {
 
   /** After a plain backup, one is often asked of a node that may not know the newest writes. */
   private void addOnlineBackup() {
+    steps.addStep(SOMETIMES, new Step.Write(random.drawBetween(8, 64), false));
     steps.addStep(SOMETIMES, new Step.Snapshot(LEADER, false));
     steps.addStep(new Step.BackUp(LEADER, false, false));
     Nodes node = voterChanges.drawVoter();
@@ -155,6 +157,7 @@ final class RestoreGenerator {
             USUALLY.drawOutcome(random)
                 ? ALL
                 : random.drawNodes(voters, voters.countNamed() / 2 + 1),
+            restored && features.contains(Feature.CLUSTER_IDENTITY) && random.nextBoolean(),
             false));
     steps.addStep(new Step.Heal(ALL));
   }
@@ -187,6 +190,7 @@ final class RestoreGenerator {
             ? random.drawElement(List.of(ALL, LEADER, random.drawNodes(oldVoters, 1)))
             : Nodes.NONE;
     steps.addStep(new Step.Restore(voters, survivors, SOMETIMES.drawOutcome(random), false));
+    restored = true;
     addFirstSteps(voters, identified);
   }
 

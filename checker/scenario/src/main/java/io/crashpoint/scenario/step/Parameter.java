@@ -78,6 +78,7 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("survivors", ValueType.NODES, Nodes.NONE);
   public static final Parameter<Boolean> IN_PLACE =
       new Parameter<>("in_place", ValueType.BOOLEAN, false);
+  public static final Parameter<Boolean> MIXED = new Parameter<>("mixed", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> TRUNCATED =
       new Parameter<>("truncated", ValueType.BOOLEAN, false);
   public static final Parameter<Long> FREE_BYTES =

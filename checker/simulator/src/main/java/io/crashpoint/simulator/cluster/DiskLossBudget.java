@@ -1,9 +1,8 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.simulator.node.Replica;
-
 import io.crashpoint.model.NodeView;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
@@ -73,7 +72,8 @@ final class DiskLossBudget {
     String refusal = lostNodes == 0 ? null : refuseFurtherLoss(nodes, copyIndex);
     if (refusal == null) {
       lostNodes = nodes;
-      missedIndexesByNode.put(node, cluster.getNode(node).getFirstValidator().getLastSavedCommandIndex());
+      missedIndexesByNode.put(
+          node, cluster.getNode(node).getFirstValidator().getLastSavedCommandIndex());
       oldestCopyIndex = copyIndex;
     }
     return refusal;
@@ -84,7 +84,9 @@ final class DiskLossBudget {
    * force for the rest of the run, since a request may take effect at any later time.
    */
   boolean admitRequest(ConsensusGroup group, ClusterNode leader, long voters) {
-    missedIndexesByNode.entrySet().removeIf(entry -> hasCaughtUp(group, entry.getKey(), entry.getValue()));
+    missedIndexesByNode
+        .entrySet()
+        .removeIf(entry -> hasCaughtUp(group, entry.getKey(), entry.getValue()));
     // A node that is no member joins like a spare, and no leader repairs it before that.
     Configuration known = group.getValidator().getNodeView(leader.getId()).configuration();
     long laggingMembers =
@@ -100,7 +102,9 @@ final class DiskLossBudget {
   private boolean hasCaughtUp(ConsensusGroup group, int id, long missedIndex) {
     ClusterNode node = cluster.getNode(id);
     Replica replica = group.findReplica(node);
-    return replica != null && replica.isQuorumEligible() && group.getAppliedCommandIndex(node) >= missedIndex;
+    return replica != null
+        && replica.isQuorumEligible()
+        && group.getAppliedCommandIndex(node) >= missedIndex;
   }
 
   private static boolean isMinority(long nodes, long voters) {

@@ -59,7 +59,8 @@ public final class MembershipRequests {
   /** Does nothing without a leader, or while lost disks would be no minority of {@code voters}. */
   public void changeVoters(long voters) {
     ClusterNode leader = group.getLeader();
-    if (leader == null || !group.getCluster().getDiskFaults().getBudget().admitRequest(group, leader, voters)) {
+    if (leader == null
+        || !group.getCluster().getDiskFaults().getBudget().admitRequest(group, leader, voters)) {
       return;
     }
     voterRequestListener.accept(leader, voters);

@@ -1,7 +1,6 @@
 package io.crashpoint.simulator.restore;
 
 import io.crashpoint.scenario.setting.ClusterSettings;
-import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.run.RunContext;
 import java.io.ByteArrayOutputStream;
@@ -17,12 +16,15 @@ final class BackupDownload {
 
   private final RunContext context;
   private final Replica replica;
+  private final long intervalMicros;
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private @Nullable InputStream stream;
   private boolean ended;
   private boolean complete;
+  private @Nullable IOException readFailure;
 
-  BackupDownload(RunContext context, Replica replica) {
+  BackupDownload(RunContext context, Replica replica, long intervalMicros) {
+    this.intervalMicros = intervalMicros;
     this.context = context;
     this.replica = replica;
   }
@@ -48,6 +50,10 @@ final class BackupDownload {
     return complete;
   }
 
+  @Nullable IOException getReadFailure() {
+    return readFailure;
+  }
+
   private boolean hasEnded() {
     return ended || !replica.isAlive();
   }
@@ -64,9 +70,7 @@ final class BackupDownload {
   private void scheduleRead(InputStream input) {
     context
         .queue()
-        .scheduleAfter(
-            context.getMicros(EnvironmentSettings.NETWORK_DELAY),
-            () -> replica.submitCall(node -> readBlock(input)));
+        .scheduleAfter(intervalMicros, () -> replica.submitCall(node -> readBlock(input)));
   }
 
   private void readBlock(InputStream input) {
@@ -80,6 +84,7 @@ final class BackupDownload {
         ended = complete;
       }
     } catch (IOException exception) {
+      readFailure = exception;
       ended = true;
     }
     if (ended) {

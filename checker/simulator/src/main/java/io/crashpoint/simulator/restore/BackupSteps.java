@@ -7,6 +7,7 @@ import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.state.Quorums;
 import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the steps that save a backup. Each method returns why its step is incomplete, or null. */
@@ -65,13 +67,27 @@ final class BackupSteps {
     }
 
     tools.recordAction(new Event.BackupStarted(false));
-    BackupDownload download = new BackupDownload(context, source);
+    BackupDownload download =
+        new BackupDownload(
+            context,
+            source,
+            context.getMicros(
+                random.nextBoolean()
+                    ? EnvironmentSettings.NETWORK_DELAY
+                    : EnvironmentSettings.HEARTBEAT_INTERVAL));
     byte[] bytes = download.downloadBackup();
     boolean truncated = step.truncated() || !download.isComplete();
     if (group.getCluster().isAnyNodeCorrupted()) {
       return DAMAGED;
     } else if (bytes == null || context.queue().isHalted()) {
       return NodeSet.formatNode(source.getNodeId()) + " opened no backup";
+    } else if (download.getReadFailure() != null
+        && source.isAlive()
+        && !group.getCluster().getNode(source.getNodeId()).hasInjectedError()) {
+      String problem = "a read of an open backup failed without a fault";
+      return tools.reportViolation(
+          Event.FailureKind.TOOL_FAILED,
+          new FailureCause(problem + ": " + download.getReadFailure(), problem));
     } else if (truncated && !tools.hasFeature(Feature.DAMAGE_DETECTION)) {
       return "the stream ended early, and the target's backup tools lack DAMAGE_DETECTION";
     }
@@ -117,14 +133,10 @@ final class BackupSteps {
     tools.recordAction(new Event.BackupStarted(true));
     List<StorageCall> changes = new ArrayList<>();
     List<DiskImage> images = nodes.stream().map(ClusterNode::captureImage).toList();
-    ToolProcess.Result result =
-        replaceFile(
-            root ->
-                tools
-                    .getTools()
-                    .exportDirectories(
-                        images.stream().map(image -> mountDisk(image, changes)).toList(),
-                        root.resolve(BackupFile.NAME)));
+    ToolProcess.Result result = step.mixed() ? exportWithOldDisks(images, changes) : null;
+    if (result == null || !(result.returned() || result.hung())) {
+      result = replaceFile(createExportCall(images, changes));
+    }
     if (!changes.isEmpty()) {
       String problem =
           "the export changed a node's directory by a "
@@ -134,6 +146,28 @@ final class BackupSteps {
           new FailureCause(problem + " of " + changes.get(0).path(), problem));
     }
     return finishBackup("export", result);
+  }
+
+  /** The tool may refuse the directories of the earlier cluster, or ignore them. */
+  private ToolProcess.@Nullable Result exportWithOldDisks(
+      List<DiskImage> images, List<StorageCall> changes) {
+    if (operator.earlier == null || !tools.hasFeature(Feature.CLUSTER_IDENTITY)) {
+      return null;
+    }
+    Stream<DiskImage> oldImages =
+        operator.earlier.imagesByNode().values().stream().filter(image -> !image.isDamaged());
+    return replaceFile(
+        createExportCall(Stream.concat(oldImages, images.stream()).toList(), changes));
+  }
+
+  /** Each attempt is a new process, so it gets disks without the locks of the last one. */
+  private ToolProcess.Call createExportCall(List<DiskImage> images, List<StorageCall> changes) {
+    return root ->
+        tools
+            .getTools()
+            .exportDirectories(
+                images.stream().map(image -> mountDisk(image, changes)).toList(),
+                root.resolve(BackupFile.NAME));
   }
 
   /** Returns the root of a copy of {@code image} that adds its changes to {@code changes}. */

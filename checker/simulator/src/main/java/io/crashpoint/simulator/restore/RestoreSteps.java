@@ -18,7 +18,6 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -109,7 +108,7 @@ public final class RestoreSteps {
       return "survivors need CLUSTER_IDENTITY, and a target without sockets";
     }
 
-    Map<Integer, DiskImage> oldImages = new HashMap<>();
+    Map<Integer, DiskImage> oldImages = new TreeMap<>();
     group.selectNodes(Nodes.ALL).forEach(node -> oldImages.put(node.getId(), node.captureImage()));
     Map<Integer, DiskImage> images = new TreeMap<>();
     for (int voter : NodeSet.toArray(voters)) {
@@ -168,7 +167,11 @@ public final class RestoreSteps {
       Path damagedFile = operator.backup.openDamagedPath(random);
       ToolProcess.Result result =
           ToolProcess.runTool(
-              context, cluster.getNode(voter), image, null, tools.createRestoreCall(voter, voters, damagedFile));
+              context,
+              cluster.getNode(voter),
+              image,
+              null,
+              tools.createRestoreCall(voter, voters, damagedFile));
       if (result.returned() || result.hung()) {
         return result;
       }

@@ -1,9 +1,5 @@
 package io.crashpoint.simulator.restore;
 
-import io.crashpoint.simulator.cluster.ClusterNode;
-import java.util.List;
-import io.crashpoint.simulator.node.StallDiagnosis;
-
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
@@ -13,13 +9,16 @@ import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
+import io.crashpoint.simulator.node.StallDiagnosis;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +82,10 @@ final class ToolProcess implements IncarnationHost {
         context.queue().haltRun(); // An undecided loop makes the run inconclusive.
       }
       FailureCause stall = new FailureCause("it did not return", "no return");
-      tool.handleFailure(Event.FailureKind.HUNG, new StallDiagnosis(stall, ownContext.queue().getNowMicros() / 2).explainStall(tool.process, List.of(), ""));
+      tool.handleFailure(
+          Event.FailureKind.HUNG,
+          new StallDiagnosis(stall, ownContext.queue().getNowMicros() / 2)
+              .explainStall(tool.process, List.of(), ""));
     }
     DiskState state = tool.endProcess();
     tool.process.releaseResources();

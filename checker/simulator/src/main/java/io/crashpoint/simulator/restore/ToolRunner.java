@@ -80,7 +80,10 @@ final class ToolRunner {
     Configuration configuration = new Configuration(voters, 0, 0);
     return root ->
         getTools()
-            .restoreNode(new BackupTools.NewVoter(node, clusterNumber, configuration, context.scenario().library(), root), file);
+            .restoreNode(
+                new BackupTools.NewVoter(
+                    node, clusterNumber, configuration, context.scenario().library(), root),
+                file);
   }
 
   /** Ends the run with the failure of {@code result}, and returns why its step is incomplete. */

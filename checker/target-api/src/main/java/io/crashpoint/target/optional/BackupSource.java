@@ -7,7 +7,8 @@ import java.util.concurrent.CompletionStage;
 public interface BackupSource {
   /**
    * Opens a backup that includes every operation which completed before this call. Any node may be
-   * asked, and may refuse. The caller reads the stream while the node runs on, and closes it.
+   * asked, and may refuse. The caller reads the stream while the node runs on, and closes it. A
+   * read fails only after an I/O error.
    */
   default CompletionStage<InputStream> openBackup() {
     throw new UnsupportedOperationException("the adapter does not implement openBackup");

@@ -1,12 +1,11 @@
 package io.crashpoint.target.optional;
 
-import java.util.Map;
-
 import io.crashpoint.trace.Configuration;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -33,7 +32,11 @@ public interface BackupTools {
 
   /** A voter of a new cluster, with the values that its {@code NodeEnvironment} will return. */
   record NewVoter(
-      int nodeId, int clusterNumber, Configuration initialConfiguration, Map<String, String> librarySettings, Path dataDirectory) {}
+      int nodeId,
+      int clusterNumber,
+      Configuration initialConfiguration,
+      Map<String, String> librarySettings,
+      Path dataDirectory) {}
 
   Set<Feature> getFeatures();
 

@@ -1,21 +1,5 @@
 package io.crashpoint.targets.sofajraft;
 
-import io.crashpoint.target.LibraryRelease;
-
-import java.util.Arrays;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteBuffer;
-import java.util.Comparator;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.Set;
-import java.util.stream.Stream;
-
-import java.nio.file.StandardCopyOption;
 import com.alipay.sofa.jraft.Closure;
 import com.alipay.sofa.jraft.Iterator;
 import com.alipay.sofa.jraft.JRaftUtils;
@@ -25,8 +9,22 @@ import com.alipay.sofa.jraft.error.RaftError;
 import com.alipay.sofa.jraft.option.BootstrapOptions;
 import com.alipay.sofa.jraft.storage.snapshot.SnapshotWriter;
 import io.crashpoint.target.KeyValueStateMachine;
+import io.crashpoint.target.LibraryRelease;
 import io.crashpoint.target.SnapshotSource;
 import io.crashpoint.target.optional.BackupTools;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Restores with {@link JRaftUtils#bootstrap}, which creates a node from an application's state. The
@@ -67,7 +65,8 @@ final class SofaBackupTools implements BackupTools {
     if (LibraryRelease.hasMethod(BootstrapOptions.class, "setGroupId")) {
       options.setGroupId(SofaNode.GROUP_ID);
     }
-    options.setGroupConf(SofaConversions.createConfiguration(voter.initialConfiguration().voters(), 0));
+    options.setGroupConf(
+        SofaConversions.createConfiguration(voter.initialConfiguration().voters(), 0));
     options.setLastLogIndex(ByteBuffer.wrap(bytes).getLong());
     options.setFsm(new RestoredState(Arrays.copyOfRange(bytes, Long.BYTES, bytes.length)));
     options.setLogUri(SofaTarget.LOG_URI);
