@@ -2,11 +2,6 @@
 
 What each still needs, and where that starts in the code.
 
-## Restores in generated runs
-
-`Backups` works on a simulated disk, and its tests crash it before every storage call. No target can declare a backup or a restore yet, so no
-generated run makes one, and the model has no rule for it. A run also still loses or rolls back only one disk.
-
 ## Whole servers
 
 [The claim level without indexes](client-histories.md) lacks these:

@@ -12,6 +12,7 @@ import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.FaultSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.ChangeStage;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.PhaseFilter;
@@ -33,10 +34,16 @@ final class RestoreGenerator {
 
   private static final int RESTORE_CALL_BITS = 6;
 
+  /** Exceeds the buffers and batches that tools commonly have. */
+  private static final long LARGE_COMMAND_BYTES = 1_100_000;
+
+  private static final long SMALL_COMMAND_BYTES = 64;
+
   private final Settings settings;
   private final RandomStream random;
   private final StepList steps;
   private final VoterChangeGenerator voterChanges;
+  private final Target target;
   private final Set<Feature> features;
   private boolean restored;
 
@@ -49,6 +56,7 @@ final class RestoreGenerator {
     this.settings = settings;
     this.random = random;
     this.steps = steps;
+    this.target = target;
     this.voterChanges = voterChanges;
     BackupTools tools = target.getBackupTools();
     features = tools == null ? Set.of() : tools.getFeatures();
@@ -56,22 +64,32 @@ final class RestoreGenerator {
 
   /** A second restore uses the same backup, or one of a cluster that was restored itself. */
   void addRestore() {
-    addBackups();
+    long commandBytes = Math.min(LARGE_COMMAND_BYTES, target.getSizeLimits().maxCommandBytes());
+    boolean large =
+        commandBytes > SMALL_COMMAND_BYTES
+            && settings.getLong(EnvironmentSettings.BANDWIDTH) == 0
+            && target.getCommandSettings(commandBytes).isEmpty()
+            && steps.drawOption(RARELY, TrafficSettings.LARGE_SIZE_PERCENT);
+    addBackups(large ? commandBytes : 0);
     addNewCluster();
+    // Commands of an exact size share a key, so this one makes later snapshots small again.
+    steps.addStepIf(large, new Step.WriteSized(SMALL_COMMAND_BYTES, 1, false));
     if (SOMETIMES.drawOutcome(random)) {
       if (USUALLY.drawOutcome(random)) {
-        addBackups();
+        addBackups(0);
       }
       addNewCluster();
     }
   }
 
-  private void addBackups() {
+  /** A positive {@code commandBytes} puts a command of that size into the backups. */
+  private void addBackups(long commandBytes) {
     steps.addStep(USUALLY, new Step.Heal(ALL));
     if (steps.drawOption(SOMETIMES, FaultSettings.LEARNER_CHANGES)) {
       steps.addStep(new Step.ChangeLearners(random.drawNodes(voterChanges.getSpares(), 1), false));
     }
     steps.addStep(HALF, new Step.Snapshot(ALL));
+    steps.addStepIf(commandBytes > 0, new Step.WriteSized(commandBytes, 1, false));
     for (int count = random.nextBoolean() ? 1 : 2; count > 0; count--) {
       steps.addWrites(steps.drawCount() + 4, USUALLY.drawOutcome(random));
       if (steps.drawOption(SOMETIMES, FaultSettings.VOTER_CHANGES)) {
@@ -157,7 +175,7 @@ final class RestoreGenerator {
             USUALLY.drawOutcome(random)
                 ? ALL
                 : random.drawNodes(voters, voters.countNamed() / 2 + 1),
-            restored && features.contains(Feature.CLUSTER_IDENTITY) && random.nextBoolean(),
+            restored && features.contains(Feature.CLUSTER_IDENTITY),
             false));
     steps.addStep(new Step.Heal(ALL));
   }
@@ -166,7 +184,10 @@ final class RestoreGenerator {
     boolean identified = features.contains(Feature.CLUSTER_IDENTITY);
     Nodes oldVoters = voterChanges.getVoters();
     // The earlier cluster gets entries, terms and snapshots that the backup lacks.
-    if (random.nextBoolean()) {
+    if (USUALLY.drawOutcome(random)) {
+      if (random.nextBoolean()) {
+        steps.addCrash(ALL, FaultEffect.DEFAULT_DOWNTIME);
+      }
       steps.addStep(HALF, new Step.Elect(ALL));
       steps.addWrites(8, true);
     }
