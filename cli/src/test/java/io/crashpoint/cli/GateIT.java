@@ -6,13 +6,16 @@ import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
 import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.remote.FleetCampaign;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -188,6 +191,18 @@ class GateIT {
                 .assertStatus(2)
                 .errors())
         .contains("is the output of --against");
+  }
+
+  @Test
+  void startsWithRunsOfTheChangedCodeOnly() throws IOException {
+    CampaignConfig config = ConfigReader.createDefault().withOption(Option.RUNS, 40);
+    TargetBundle old = TargetBundle.locate(Main.getHome(), "raft", List.of());
+    try (Build unchanged = Build.loadBuild(old);
+        Build changed =
+            Build.loadBuild(old.withLibraryJars(List.of(Launcher.buildMutant(NEW_BUG))))) {
+      assertThat(CorpusFile.addGateCorpus(config, null, unchanged, old).corpus()).isEmpty();
+      assertThat(CorpusFile.addGateCorpus(config, null, changed, old).corpus()).hasSize(10);
+    }
   }
 
   @Test

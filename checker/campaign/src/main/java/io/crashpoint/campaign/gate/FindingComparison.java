@@ -52,7 +52,9 @@ public final class FindingComparison {
     int reachableCount =
         2 * blamingCount * ROUND_ENDS.get(ROUND_ENDS.size() - 1) / Math.max(1, getBatchCount());
     return roundCount < 2
-        || (blamingCount < BLAMING_VARIANT_COUNT && reachableCount >= BLAMING_VARIANT_COUNT);
+        || (blamingCount < BLAMING_VARIANT_COUNT
+            && reachableCount >= BLAMING_VARIANT_COUNT
+            && listReplacedIds().isEmpty());
   }
 
   private int getBatchCount() {
@@ -103,6 +105,11 @@ public final class FindingComparison {
     String doubt;
     if (!failures.isEmpty()) {
       doubt = "a comparison failed: " + failures.first();
+    } else if (!listReplacedIds().isEmpty()) {
+      doubt =
+          "it may be another signature of "
+              + String.join(", ", listReplacedIds())
+              + ", which the old build shows instead with the same symptom";
     } else if (blamingCount < BLAMING_VARIANT_COUNT) {
       doubt =
           "%s are required, and in %s more the old build missed a fault or did not pass"
@@ -114,6 +121,19 @@ public final class FindingComparison {
         ? new FindingOrigin(
             FindingStatus.INTRODUCED, evidence + "; no run of the old build shows it")
         : new FindingOrigin(FindingStatus.UNDECIDED, evidence + "; " + doubt);
+  }
+
+  /**
+   * Returns the findings with the same symptom that these variants show over twice as often on the
+   * old build. A renamed file gives some runs of an old bug a new signature.
+   */
+  private List<String> listReplacedIds() {
+    return counts.similarIds().stream()
+        .filter(
+            id ->
+                counts.oldCountsById().getOrDefault(id, 0)
+                    > 2 * counts.newCountsById().getOrDefault(id, 0) + 1)
+        .toList();
   }
 
   /**

@@ -1,11 +1,14 @@
 package io.crashpoint.campaign.gate;
 
 import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,39 +19,50 @@ import org.jspecify.annotations.Nullable;
  * @param blamingDigests the trace digests of the variants that show the finding on the new build,
  *     and whose run on the old build reached its faults and passed
  * @param discardedCount the other variants that show it on the new build
- * @param newIds the findings of the new build's runs
+ * @param newCountsById the number of the new build's runs with each finding
  * @param oldCountsById the number of the old build's runs with each finding
+ * @param similarIds those of the old build's findings that had a symptom of this one
  */
 public record PairCounts(
     @Nullable String oldEvidence,
     int pairCount,
     SortedSet<Long> blamingDigests,
     int discardedCount,
-    SortedSet<String> newIds,
-    SortedMap<String, Integer> oldCountsById) {
+    SortedMap<String, Integer> newCountsById,
+    SortedMap<String, Integer> oldCountsById,
+    SortedSet<String> similarIds) {
 
   /** Returns the counts of no run. */
   public static PairCounts createEmpty(@Nullable String oldEvidence) {
-    return new PairCounts(oldEvidence, 0, new TreeSet<>(), 0, new TreeSet<>(), new TreeMap<>());
+    return new PairCounts(
+        oldEvidence, 0, new TreeSet<>(), 0, new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
   }
 
   /** The order of additions does not change the result. */
   public PairCounts addCounts(PairCounts other) {
-    SortedSet<Long> digests = new TreeSet<>(blamingDigests);
-    digests.addAll(other.blamingDigests);
-    SortedSet<String> ids = new TreeSet<>(newIds);
-    ids.addAll(other.newIds);
-    SortedMap<String, Integer> counts = new TreeMap<>(oldCountsById);
-    other.oldCountsById.forEach((id, count) -> counts.merge(id, count, Integer::sum));
+
     return new PairCounts(
         Stream.of(oldEvidence, other.oldEvidence)
             .filter(Objects::nonNull)
             .min(Comparator.naturalOrder())
             .orElse(null),
         pairCount + other.pairCount,
-        digests,
+        createUnion(blamingDigests, other.blamingDigests),
         discardedCount + other.discardedCount,
-        ids,
-        counts);
+        sumCounts(newCountsById, other.newCountsById),
+        sumCounts(oldCountsById, other.oldCountsById),
+        createUnion(similarIds, other.similarIds));
+  }
+
+  private static <T> SortedSet<T> createUnion(Set<T> first, Set<T> second) {
+    return Stream.concat(first.stream(), second.stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  private static SortedMap<String, Integer> sumCounts(
+      Map<String, Integer> first, Map<String, Integer> second) {
+    SortedMap<String, Integer> sums = new TreeMap<>(first);
+    second.forEach((id, count) -> sums.merge(id, count, Integer::sum));
+    return sums;
   }
 }

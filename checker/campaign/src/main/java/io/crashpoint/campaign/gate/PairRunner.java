@@ -20,8 +20,11 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.FindingId;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
@@ -57,17 +60,20 @@ public final class PairRunner {
   private final Build oldBuild;
   private final String findingId;
   private final SortedSet<Long> blamingDigests = new TreeSet<>();
-  private final SortedSet<String> newIds = new TreeSet<>();
+  private final Set<String> symptomIds;
+  private final SortedSet<String> similarIds = new TreeSet<>();
+  private final SortedMap<String, Integer> newCountsById = new TreeMap<>();
   private final SortedMap<String, Integer> oldCountsById = new TreeMap<>();
   private int pairCount;
   private int discardedCount;
   private long work;
   private boolean shownOnOld;
 
-  public PairRunner(Build newBuild, Build oldBuild, String findingId) {
+  public PairRunner(Build newBuild, Build oldBuild, FindingGroup finding) {
     this.newBuild = newBuild;
     this.oldBuild = oldBuild;
-    this.findingId = findingId;
+    findingId = finding.id();
+    symptomIds = finding.symptomIds();
   }
 
   /** Returns whether the finding file {@code text} shows the finding on the old build. */
@@ -97,18 +103,22 @@ public final class PairRunner {
         pairCount,
         blamingDigests,
         discardedCount,
-        newIds,
-        oldCountsById);
+        newCountsById,
+        oldCountsById,
+        similarIds);
   }
 
   /** Each variant has its faults at the storage calls of its own build. */
   private void runPair(Scenario newVariant, Scenario oldVariant) {
     Trial onNew = runTrial(newBuild, newVariant);
-    onNew.causes().forEach(cause -> newIds.add(cause.id()));
+    onNew.causes().forEach(cause -> newCountsById.merge(cause.id(), 1, Integer::sum));
     boolean shown = onNew.hasFinding(findingId);
     Long digest = shown ? onNew.outcome().traceDigest() : null;
     Trial onOld = runOnOld(oldVariant, digest);
     onOld.causes().forEach(cause -> oldCountsById.merge(cause.id(), 1, Integer::sum));
+    if (symptomIds.contains(FindingId.compute(onOld.outcome()))) {
+      onOld.causes().forEach(cause -> similarIds.add(cause.id()));
+    }
     if (!shown) {
       return;
     }

@@ -152,7 +152,9 @@ final class GateState {
   /** {@code observedIds} are the findings of the new build's searches and reruns. */
   GateReport createReport(Gate gate, Set<String> observedIds) {
     Set<String> newIds = new HashSet<>(observedIds);
-    comparisonsById.values().forEach(comparison -> newIds.addAll(comparison.getCounts().newIds()));
+    comparisonsById
+        .values()
+        .forEach(comparison -> newIds.addAll(comparison.getCounts().newCountsById().keySet()));
     Set<String> oldIds = collectOldIds();
     SortedMap<String, FindingOrigin> originsById = new TreeMap<>();
     comparisonsById.forEach(

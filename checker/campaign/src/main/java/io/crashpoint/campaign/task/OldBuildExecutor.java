@@ -42,7 +42,7 @@ final class OldBuildExecutor implements AutoCloseable {
     if (gate.knownIds().contains(id)) {
       return "the baseline has recorded it on the old build";
     }
-    PairRunner runner = new PairRunner(newBuild, oldBuild, id);
+    PairRunner runner = new PairRunner(newBuild, oldBuild, task.group());
     try {
       for (RunFinding example : task.group().examples()) {
         if (runner.replayOnOld(formatExample(task, example), example.traceDigest())) {
@@ -60,7 +60,7 @@ final class OldBuildExecutor implements AutoCloseable {
   PairCounts compareFinding(CampaignTask.Compare task) {
     CampaignTask.Shrink source = task.source();
     String id = source.group().id();
-    PairRunner runner = new PairRunner(newBuild, oldBuild, id);
+    PairRunner runner = new PairRunner(newBuild, oldBuild, source.group());
     if (task.batchIndex() == 0) {
       if (runner.replayOnOld(task.fileText(), task.traceDigest())) {
         return PairCounts.createEmpty("a replay of its file shows it on the old build");

@@ -22,7 +22,8 @@ class FindingComparisonTest {
       int batchIndex, int blamingCount, Map<String, Integer> old) {
     SortedSet<Long> digests = new TreeSet<>();
     LongStream.range(0, blamingCount).forEach(index -> digests.add(100L * batchIndex + index));
-    return new PairCounts(null, 32, digests, 0, new TreeSet<>(), new TreeMap<>(old));
+    return new PairCounts(
+        null, 32, digests, 0, new TreeMap<>(), new TreeMap<>(old), new TreeSet<>());
   }
 
   /** Returns the number of batches. */
@@ -76,6 +77,22 @@ class FindingComparisonTest {
     runRounds(index -> createBatch(index, 8, Map.of("other", 2)));
     assertThat(decideStatus()).isEqualTo(FindingStatus.UNDECIDED);
     assertThat(decideStatus("other")).isEqualTo(FindingStatus.INTRODUCED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, UNDECIDED", "2, INTRODUCED"})
+  void theFindingMayReplaceAnOldOneWithItsSymptom(int newCount, FindingStatus expected) {
+    PairCounts similar =
+        new PairCounts(
+            null,
+            0,
+            new TreeSet<>(),
+            0,
+            new TreeMap<>(Map.of("other", newCount)),
+            new TreeMap<>(Map.of("other", 2)),
+            new TreeSet<>(Set.of("other")));
+    runRounds(index -> createBatch(index, 8, Map.of()).addCounts(similar));
+    assertThat(decideStatus("other")).isEqualTo(expected);
   }
 
   @Test
