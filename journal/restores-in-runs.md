@@ -32,6 +32,14 @@ The default campaign, seed 1, one thread, once each on a busy machine. The autho
 Three later mutants passed 6,000 runs: `backup-copies-one-buffer`, `restore-writes-one-batch` and `export-mixes-clusters`.
 Allowing restores in the runs with a large size had not helped the first two. The template now writes a command of 1.1 MB
 itself, and restarts the earlier cluster to raise its term. With a restore in every run, the three then took 6, 10 and 34 runs.
+The default campaign found the first two after 209 runs, and had not found the third after 1,453.
+
+## Cost
+
+2,000 generated runs on one core took 105.2 and 105.0 CPU seconds with seeds 1 and 2. With `faults.restore_percent: 0` they took
+99.3 and 98.9, so restores add 6%. The time to detect the earlier mutants was not measured.
+
+The good library passed 16,208 runs of profiles that favour restores or several lost disks, and 8,000 with the default shares.
 
 ## Wrong guesses
 
