@@ -50,6 +50,30 @@ class RaftServerTargetIT {
 
   @Test
   @Tag("long")
+  void sweepDoesNotClaimToKnowTheRecoveredHistory() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "sweep.yaml",
+            """
+            version: 1
+            sweep: {nodes: A, phase: leader}
+            runs: 100000
+            cluster: {voters: 1, spares: 0}
+            disk: {model: process}
+            steps: [{write: 1}]
+            """);
+
+    assertThat(
+            launcher
+                .runCommand("check", script, "--target", "raft-server")
+                .assertStatus(0)
+                .output())
+        .containsPattern("leader: data-sync .* unknown +unknown +unknown +unknown");
+  }
+
+  @Test
+  @Tag("long")
   void patchedServerLosesAnAcknowledgedWrite() throws IOException {
     Launcher launcher = new Launcher(directory);
     String jar =

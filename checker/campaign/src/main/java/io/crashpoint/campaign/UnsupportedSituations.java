@@ -35,6 +35,7 @@ final class UnsupportedSituations {
           reportsVoters
               || (!reportsState && capabilities.contains(Capability.CLIENT_VOTER_CHANGES));
       case INSTALL_ACROSS_VOTER_CHANGE, RETAINED_VOTER_CRASH_IN_INSTALL -> reportsVoters;
+      case TWO_LEADERS, RESTARTED_NODE_LEADS -> profile.claimLevel().includes(ClaimLevel.LEADERS);
       case JOINT_CONFIGURATION, CRASH_IN_JOINT_CONFIGURATION -> reportsVoters && joint;
       case SNAPSHOT_OF_JOINT_CONFIGURATION, INSTALL_DURING_JOINT_CONFIGURATION ->
           reportsLog && joint;

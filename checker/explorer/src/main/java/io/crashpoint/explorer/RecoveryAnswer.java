@@ -11,6 +11,10 @@ import io.crashpoint.model.Answer;
  */
 public record RecoveryAnswer(
     Answer data, Answer voters, boolean installedHistory, String configuration) {
+  /** The node recovered, but its claim level has no read-back. */
+  public static final RecoveryAnswer UNREPORTED =
+      new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "unknown");
+
   /** The node was restarted, but failed before any recovery finished. */
   public static final RecoveryAnswer START_REFUSED =
       new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "none (start refused)");

@@ -15,4 +15,8 @@ public record RecoveryCheck(
     Answer data,
     Answer voters,
     boolean installedHistory,
-    long shape) {}
+    long shape) {
+  /** The judgement at a claim level without a read-back. */
+  public static final RecoveryCheck UNREPORTED =
+      new RecoveryCheck(null, Answer.UNKNOWN, Answer.UNKNOWN, false, 0);
+}

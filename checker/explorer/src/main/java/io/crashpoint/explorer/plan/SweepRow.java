@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * All runs of a sweep whose first crash is at one storage call.
  *
  * @param runCount one for each class of loss, and for each second crash that the cluster ran
- * @param histories "old", "new" or both
+ * @param histories "old", "new" or both; "unknown" without a read-back
  * @param configurations the voter sets that were recovered, and an entry for an excused refusal to
  *     start or for a suspect disk that was replaced
  */
@@ -42,6 +42,9 @@ public record SweepRow(
       configurations.add(RecoveryAnswer.DISK_REPLACED.configuration());
     } else if (RecoveryAnswer.WORKLOAD_UNCHECKED.equals(recovery)) {
       configurations.add(RecoveryAnswer.WORKLOAD_UNCHECKED.configuration());
+    } else if (RecoveryAnswer.UNREPORTED.equals(recovery)) {
+      histories.add("unknown");
+      configurations.add(RecoveryAnswer.UNREPORTED.configuration());
     } else if (recovery != null) {
       histories.add(recovery.installedHistory() ? "new" : "old");
       configurations.add(recovery.configuration());

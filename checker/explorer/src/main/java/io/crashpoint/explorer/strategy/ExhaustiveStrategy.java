@@ -258,6 +258,9 @@ final class ExhaustiveStrategy implements SearchStrategy {
   }
 
   private static RecoveryAnswer createAnswer(RecoveredState state, RecoveryCheck check) {
+    if (check.equals(RecoveryCheck.UNREPORTED)) {
+      return RecoveryAnswer.UNREPORTED;
+    }
     return new RecoveryAnswer(
         check.data(), check.voters(), check.installedHistory(), state.configuration().toString());
   }

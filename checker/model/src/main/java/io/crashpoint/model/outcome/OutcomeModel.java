@@ -1,6 +1,5 @@
 package io.crashpoint.model.outcome;
 
-import io.crashpoint.model.Answer;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.claim.Acknowledgement;
@@ -177,7 +176,7 @@ public final class OutcomeModel {
   /** Judges {@code state} as the result of a crash at {@code obligation}; changes nothing. */
   public RecoveryCheck checkRecovery(RecoveryObligation obligation, RecoveredState state) {
     if (level == ClaimLevel.CLIENTS) {
-      return new RecoveryCheck(null, Answer.UNKNOWN, Answer.UNKNOWN, false, 0);
+      return RecoveryCheck.UNREPORTED;
     }
     return new ReadBackRules(model, history, obligation, state).checkRecovery();
   }

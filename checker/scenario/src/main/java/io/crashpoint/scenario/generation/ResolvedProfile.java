@@ -17,6 +17,7 @@ import io.crashpoint.scenario.upgrade.CommonTarget;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.Target;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Digests;
 import java.util.Collections;
 import java.util.HashSet;
@@ -156,6 +157,11 @@ record ResolvedProfile(
   /** Returns whether a run of this profile may have a positive value of {@code setting}. */
   boolean isPermitted(Setting<Long> setting) {
     return getChoices(setting).stream().anyMatch(value -> !value.equals(0L));
+  }
+
+  /** Returns whether only clients observe the target, so that no event shows its protocol. */
+  boolean isOpaqueServer() {
+    return target.hasClients() && target.getProtocolProfile().claimLevel() == ClaimLevel.CLIENTS;
   }
 
   /** Returns the entries that a node keeps behind its snapshot; 0 if the target does not say. */

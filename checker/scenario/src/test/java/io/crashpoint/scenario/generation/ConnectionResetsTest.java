@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.Trigger;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
@@ -39,7 +41,7 @@ class ConnectionResetsTest {
   }
 
   @Test
-  void onlyAServerWithoutIndexesGetsResetsOfItsLeaderDuringBursts() {
+  void opaqueServerGetsResetsDuringBurstsAndNoStepThatWaitsForAnInstall() {
     List<Step> steps =
         generateSteps(
             new TestTarget() {
@@ -54,6 +56,10 @@ class ConnectionResetsTest {
               }
             });
 
+    assertThat(steps)
+        .noneMatch(step -> step instanceof Step.WaitFor wait && wait.event() == Trigger.CHUNK)
+        .noneMatch(
+            step -> step instanceof Step.Crash crash && crash.phase() == PhaseFilter.INSTALL);
     int index = steps.indexOf(new Step.ResetConnections(Nodes.LEADER, 0));
     assertThat(index).isPositive();
     assertThat(List.of(steps.get(index - 2), steps.get(index + 1)))

@@ -22,8 +22,8 @@ final class HttpKeyClient implements TargetClient {
   static final int PORT = 7100;
   static final String TOKEN = "token";
 
-  /** Long enough to see what the server answers when its leader is replaced. */
-  private static final int TIMEOUT_ELECTION_TIMEOUTS = 6;
+  /** Long enough to see what the server answers at its own timeout of 10 s. */
+  private static final int READ_TIMEOUT_MILLIS = 12_000;
 
   private static final Pattern HEADER =
       Pattern.compile("content-length: (\\d+)|crashpoint-leader: http://node-(.):\\d+");
@@ -41,7 +41,7 @@ final class HttpKeyClient implements TargetClient {
     int timeoutMillis = (int) environment.getSettings().electionTimeoutMillis();
     socket.connect(
         new InetSocketAddress(ProcessEnvironment.getHostName(node), PORT), timeoutMillis);
-    socket.setSoTimeout(TIMEOUT_ELECTION_TIMEOUTS * timeoutMillis);
+    socket.setSoTimeout(READ_TIMEOUT_MILLIS);
     input =
         new BufferedReader(
             new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));

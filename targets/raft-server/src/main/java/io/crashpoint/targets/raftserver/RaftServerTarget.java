@@ -37,6 +37,7 @@ public final class RaftServerTarget implements ServerTarget {
         Capability.REJOIN_AFTER_REMOVAL,
         Capability.SINGLE_VOTER,
         Capability.IO_ERROR_HANDLING,
+        Capability.LOST_DISK_RECOVERY,
         Capability.FOREIGN_FILES,
         Capability.WALL_CLOCK_JUMPS,
         Capability.ANY_CLOCK_ORIGIN);
@@ -61,14 +62,19 @@ public final class RaftServerTarget implements ServerTarget {
       throws IOException {
     ClusterDirectory directory = new ClusterDirectory(environment.getDataDirectory());
     ClusterConfig config = createConfig(environment);
-    AtomicFiles.replaceFile(directory.getTokenFile(), HttpKeyClient.TOKEN);
-    AtomicFiles.replaceFile(directory.getPeerKeyFile(), "peer-key");
-    directory.writeConfig(config);
+    writeSharedFiles(directory, config);
     RaftNode.formatStorage(
         CLUSTER_ID,
         environment.getNodeId(),
         Files.createDirectory(directory.getNodeDirectory(environment.getNodeId())),
         NodeNames.parseNames(config.initialVoters()));
+  }
+
+  private static void writeSharedFiles(ClusterDirectory directory, ClusterConfig config)
+      throws IOException {
+    AtomicFiles.replaceFile(directory.getTokenFile(), HttpKeyClient.TOKEN);
+    AtomicFiles.replaceFile(directory.getPeerKeyFile(), "peer-key");
+    directory.writeConfig(config);
   }
 
   private static ClusterConfig createConfig(NodeEnvironment environment) {
@@ -98,13 +104,15 @@ public final class RaftServerTarget implements ServerTarget {
 
   /** Waits for the status, as a readiness probe would. The server has no clean stop. */
   @Override
-  public AutoCloseable startServer(NodeEnvironment environment) throws InterruptedException {
+  public AutoCloseable startServer(NodeEnvironment environment)
+      throws IOException, InterruptedException {
+    ClusterDirectory directory = new ClusterDirectory(environment.getDataDirectory());
+    if (Files.notExists(directory.getConfigFile())) {
+      // An operator copies these to a replaced disk.
+      writeSharedFiles(directory, createConfig(environment));
+    }
     NodeProcess process =
-        new NodeProcess(
-            new ClusterDirectory(environment.getDataDirectory()),
-            NodeSet.formatNode(environment.getNodeId()),
-            null,
-            null);
+        new NodeProcess(directory, NodeSet.formatNode(environment.getNodeId()), null, null);
     new Thread(() -> environment.getObserver().reportFailure(runProcess(process)), "main").start();
     do {
       Thread.sleep(POLL_INTERVAL_MILLIS);
