@@ -152,6 +152,12 @@ class SocketInterceptionTest {
   }
 
   @Test
+  void nettyPoolsSmallChunks() {
+    assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.readChunkBytes"))
+        .isEqualTo(128 << 10);
+  }
+
+  @Test
   void nativeTransportsOfNettyAreDisabled() {
     assertThat(new FixtureNode(1).callMethod(target, "NettyLibrary.readNativeTransportSwitch"))
         .isEqualTo("true");

@@ -41,6 +41,11 @@ public final class SystemProperties {
       return "true";
     }
     String sharedValue = HOST_PROPERTIES.getOrDefault(name, System.getProperty(name));
+    // Each incarnation has its own pool. With Netty's chunks of 4 or 16 MiB in place of 128 KiB, a
+    // campaign exhausts direct memory, or fragments the native heap.
+    if (sharedValue == null && name.endsWith("io.netty.allocator.maxOrder")) {
+      sharedValue = "4";
+    }
     JdkGlobals globals = JdkGlobals.getCurrent();
     for (JdkGlobals caller = globals.callerGlobals; caller != null; caller = caller.callerGlobals) {
       if (!Objects.equals(selectValue(caller, name, sharedValue), sharedValue)) {

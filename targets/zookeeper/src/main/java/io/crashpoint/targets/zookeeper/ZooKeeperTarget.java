@@ -118,8 +118,6 @@ public final class ZooKeeperTarget implements Target {
     if (settings.isLibraryEnabled("use_netty")) {
       setProperty("serverCnxnFactory", "org.apache.zookeeper.server.NettyServerCnxnFactory");
       setProperty("clientCnxnSocket", "org.apache.zookeeper.ClientCnxnSocketNetty");
-      // With chunks of 16 MiB, as in older releases, the nodes of a campaign exhaust direct memory.
-      System.setProperty("io.netty.allocator.maxOrder", "4");
     }
     setProperty("preAllocSize", 8); // In KiB; the default is 64 MiB.
     setProperty("skipACL", "yes"); // Otherwise only a superuser may reconfigure.
