@@ -33,16 +33,49 @@ Each step is a task, and each depends only on sums of earlier ones, so threads a
 3. If a finding is still unknown on the old build, the campaign is repeated there with three times the runs. The 12:0 above shows why variants are not enough.
    Only a suspicious change pays for it, and it stops once it has shown every finding.
 
-Three cases would blame an old bug although no run of the old build has its signature:
+Four cases would blame an old bug although no run of the old build has its signature:
 
 | Case | Answer |
 |---|---|
 | A renamed method changes the signature | The same trace with a violation on the old build counts as the finding |
 | A fix uncovers a bug that the fixed one had hidden | An old run that ends at another bug is repeated with that bug's masks. If it has none, the pair is discarded |
 | The builds diverge, so that the old one ends at the hiding bug in other variants than those that fail on the new one | No blame if findings that the new build lacks end a quarter as many old runs as there are blaming variants |
+| A renamed file gives only some runs of an old bug a new signature | No blame if the variants show another finding with the same symptom over twice as often on the old build |
 
 Rejected:
 
 - **Mutes in a gate.** A night's pattern such as `no-progress: *` would let a regression exit with 4.
 - **`--fail-fast`.** It would stop at the first old bug.
 - **Rerunning every finding of the baseline.** One that was recorded on the old build can only be pre-existing. The others are rerun, which catches a reverted fix.
+
+## Trial
+
+`benchmarks/gate/run` on a machine with three times as many busy threads as cores. The author of the gate chose the pairs, so this is no blind score, and it is far too
+small to show one wrong answer in 100. The Raft pairs are the first ones of `benchmarks/gate/raft.txt`, and its last three. The MicroRaft and Ratis pairs are one-line edits.
+
+| Library | Runs | Version of the rule | Harmless edits and fixes: exit status 4 | 3 | 1 | Regressions: exit status 1 | 3 | CPU seconds |
+|---|---|---|---|---|---|---|---|---|
+| `raft`, four old bugs | 200 | First | 11 | 0 | 1 | 7 | 1 | 48 to 270 |
+| `raft`, another seed or other pairs | 200 | Final | 5 | 3 | 0 | 2 | 0 | 54 to 134 |
+| MicroRaft 0.9 | 200 | First | 3 | 0 | 0 | 2 | 0 | 59 to 153 |
+| Ratis 3.3.1 | 30 | First | 3 | 0 | 0 | 2 | 0 | 188 to 949 |
+| Ratis 3.3.1, with a baseline of 60 runs | 30 | Final | 1 | 0 | 0 | 2 | 0 | 142 to 571 |
+
+No regression exited with 0 or 4. Three of the four on Ratis were reverted fixes, of R1, R2 and R9. The final rule ran after the random draws became keyed.
+
+**The wrong answer.** `live-files-hard-linked` gives the last segment the second name `current`. An old missing sync then had the signature
+`unsynced-write of current`, which the old build cannot have. The guess that a renamed signature always disappears from the new build was wrong: the old one
+remained in 4 runs. In a repeat, 372 variants showed the new signature 106 times on the new build, and the old signature 71 times on the old build and never on the new.
+24 pairs still blamed, because each build places the fault at its own calls. The fourth case above came from this, and the pair is now undecided. Its first
+campaign also had a `FileAlreadyExistsException` in the added code, which is a real failure of that combination of patches.
+
+**The other undecided pairs.**
+
+- `files-linked-and-prefetched` really fails after an interrupted backup. The failure needs a crash at a storage call that the old build does not make, so all 111 pairs were discarded.
+  A bug behind a new storage call is thus undecided if its fault is a step, which variants do not move.
+- The fix of `self-vote-not-durable` left two old bugs with one run each, which neither the variants nor 600 runs of the old build showed.
+- The stall of `transfer-flag-survives-step-down` recurred in none of 78 variants on its own build.
+
+Rare old findings are the usual cause of status 3, and a night of the old build is the remedy. In the Ratis fix of R2, replays decided 13 of 17 findings, variants 3, and the search of the old build 1.
+
+Not measured: whether starting with the changed code finds a regression sooner. [focused-runs.md](focused-runs.md#changed-code) has the only trial of that mechanism.
