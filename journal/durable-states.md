@@ -26,7 +26,7 @@ So a workload cannot solve this itself. Only the harness knows whether the disk 
 | The snapshot carries the id of the flushed disk, which changes at each replacement or rollback | Chosen. It needs no change to any adapter or library |
 
 After a rollback, the node's snapshot from before the copy counts as a peer's, and may repair the state. A copy loses no more than a
-process kill, so a plain restart shows the same bugs. Probes, and runs with damaged data, restore every snapshot, since they judge no digest.
+process kill, so a plain restart shows the same bugs. The driver restores every snapshot that is ahead, and `WorkloadObligation` reports a local one, so a probe stays a function of its disk.
 
 ## Two checks
 
@@ -40,12 +40,24 @@ The second alone would blame a restore that first discards the old state, which 
 So a restore suspends the second check until the next flush, and the first covers that interval.
 
 Taking a peer's bytes from the reference instance would remove the side effect. It was rejected unbuilt: `writeSnapshot` would have no crash
-points, and a probe has no reference instance.
+points.
 
-## A flush covers the applied index
+## A flush below the applied index
 
-`flushState` returns no index. `raft` and SOFAJRaft always snapshot at the applied index, so on them a partial flush is a bug. Ratis lets
-`takeSnapshot` return a lower index. To model that, the harness's own state machine would have to be captured at a past index; that is not built.
+`raft` and SOFAJRaft always snapshot at the applied index, so on them a partial flush is a bug. Ratis lets `takeSnapshot` return a lower index.
+One method that returns an index would therefore be wrong on two libraries, so `flushPrefix` is a second method, which only Ratis calls.
+
+The harness's own state needs only its digest at that past index. The workload's bytes stay those of its applied index, since a snapshot
+may already be ahead of the library's index. A prefix that has not advanced is replaced by a whole flush. Otherwise the checks of a bounded log and
+of a requested snapshot would blame the library for a state that seldom flushes.
+
+## Probes
+
+A probe first compared nothing, because it has no reference instance. It needs none: it runs after its run, whose replay has every digest.
+Each crash point carries that history and the flushed index. A recovery is cached as its observations, and judged again for each point.
+
+A wrong guess: the last operation of a run seemed to go unchecked, since its comparison is a later event. A state that diverged only there
+was found on `raft`, SOFAJRaft and Kafka without any change. The pending comparisons still run after the last step, so that a probe of a halted run has the whole history.
 
 ## Stores
 
@@ -59,8 +71,18 @@ capture a snapshot in between, which would then lack the state. A call after the
 
 ## Writing a snapshot later
 
-`captureState` returns what writes the bytes, and that runs when the library first reads the snapshot. No adapter changed. The bytes are still
-collected in one array, because `SnapshotSource.getTotalBytes` needs the size first, and a restore verifies a checksum before the state sees a byte.
+`captureState` returns what writes the bytes, and that runs when the library first reads the snapshot. No adapter changed.
+
+Three libraries need the size first, and they push bytes while `restoreSnapshot` pulls, so the bytes must be spooled.
+
+| Option | Decision |
+|---|---|
+| One array in the snapshot's header | The first design. It ends at 2 GiB |
+| A file on the simulated disk | Rejected unbuilt. It is in the heap too, and adds crash points and errors that the application does not have |
+| Chunks after the header, with one checksum | Chosen. A restore verifies them all before the state sees a byte |
+
+For a directory of files, the example first had its own archive format, download directory and clean-up. Every team on RocksDB would repeat
+that code, so `CheckpointState` moved it into the harness.
 
 ## Results
 
@@ -81,3 +103,13 @@ Its sweep was still incomplete after 40,230 runs while it left its deletions uns
 
 A script with crashes in a flush, in an install and after a snapshot ran with the RocksDB example on the other libraries, with a new seed each time.
 On SOFAJRaft, 166 runs passed. On Ratis, 34 of 55 passed, and the others had two violations that the same script shows without a workload. None broke `wrong-workload-state`.
+
+## Three stalls
+
+These were seen with and without a workload. Each was reproduced, and its log compared with the library's known bugs. None is a false alarm.
+
+| Stall | Replay | Bug |
+|---|---|---|
+| Ratis: "gap between entries 59 and 34" | A kill after an install has published its snapshot. The restarted log still ends at 34 | [R10](../examples/findings/ratis.md) |
+| SOFAJRaft: vote requests are rejected | The new voter has no entry when the leader steps down, and ignores every pre-vote "as it is not in conf" | [S2](../examples/findings/sofajraft.md) |
+| SOFAJRaft: appends are rejected | The follower has compacted its log. It rejects the probe of index 1 with `localPrevLogTerm=0`, 7,707 times | [S3](../examples/findings/sofajraft.md) |

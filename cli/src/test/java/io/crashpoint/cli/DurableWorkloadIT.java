@@ -226,25 +226,6 @@ class DurableWorkloadIT {
     assertThat(outcome.statistics().getInstallCount()).isPositive();
   }
 
-  /** Only the last node to apply the last write diverges, so no event of the run follows. */
-  @Test
-  void reportsDivergenceInLastEventOfRun() throws IOException {
-    Edit edit =
-        new Edit(
-            "public void applyCommand(long index, byte[] command) {",
-            "public void applyCommand(long index, byte[] command) { sums[0] += reopened ? 1 : 0;");
-    Edit reopen =
-        new Edit(
-            "this.directory = directory;",
-            "this.directory = directory; reopened = Files.exists(directory.resolve(\"store-0\"));");
-    Edit field = new Edit("private final Path directory;", "Path directory; boolean reopened;");
-    String script =
-        "cluster: {voters: 1}, steps: [{write: 2}, {snapshot: A}, {wait: 1s}, {crash: A}]";
-
-    assertDivergence(
-        EXAMPLE.runScript(directory, "raft", script, FIX, edit, reopen, field), "after apply");
-  }
-
   /** No node crashes in the run, so only the probes open a state that was flushed. */
   @ParameterizedTest
   @ValueSource(strings = {"correct", "not flushed", "wrong content"})

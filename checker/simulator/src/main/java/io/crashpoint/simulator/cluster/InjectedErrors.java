@@ -5,6 +5,7 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
@@ -17,8 +18,10 @@ import java.util.regex.Pattern;
 /**
  * The errors that were injected into one incarnation, and the failures that they excuse.
  *
- * <p>An error always excuses a stop or an exception that names it. It excuses any other only until
- * the node has outlived it: after a grace period, the node has synced a file and applied a command.
+ * <p>An error always excuses a stop or an exception that names it, or just before which it was
+ * caught: RocksDB reports a background error at the next write, however late. It excuses any other
+ * only until the node has outlived it: after a grace period, the node has synced a file and applied
+ * a command.
  */
 final class InjectedErrors {
   /** In election timeouts. A failure may pass through several tasks before the node stops. */
@@ -109,13 +112,14 @@ final class InjectedErrors {
    *
    * @param blockedUntilMicros the end of the last pause, disk stall or slow call
    */
-  boolean isStopExcused(FailureCause cause, long blockedUntilMicros, SimulatedDisk disk) {
+  boolean isStopExcused(FailureCause cause, long blockedUntilMicros, Incarnation failed) {
     long graceEndMicros =
         Math.max(errorMicros, blockedUntilMicros)
             + context.getElectionTimeouts(GRACE_PERIOD)
             + context.getMicros(EnvironmentSettings.DISK_STALL);
     return hasError()
-        && (isErrorNamed(cause.messages(), disk)
+        && (isErrorNamed(cause.messages(), failed.getDisk())
+            || INJECTED_MESSAGES.matcher(failed.getLatestIoMessages()).find()
             || Math.min(syncMicros, applyMicros) <= graceEndMicros);
   }
 

@@ -135,6 +135,17 @@ final class RecentExceptions {
             .orElse(failure);
   }
 
+  /** Returns the messages of the I/O errors that were caught just before a stop at this time. */
+  String getLatestIoMessages() {
+    long startMicros = context.queue().getNowMicros() - context.getElectionTimeouts(STOP_WINDOW);
+    return caught.stream()
+        .takeWhile(entry -> entry.timeMicros() >= startMicros)
+        .map(entry -> FailureClassifier.findRootCause(entry.exception()))
+        .filter(IOException.class::isInstance)
+        .map(error -> FailureClassifier.describeException(error, context.target()).messages())
+        .collect(Collectors.joining());
+  }
+
   /**
    * Returns the library's first unchecked exception since the node last applied a command, of a
    * thread that has ended since. A thread that continued has dealt with its exception.

@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.sandbox.concurrent.MonitorCalls;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.simulator.fake.FakeTarget;
+import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.TaskExecutor;
 import java.io.EOFException;
@@ -45,6 +50,28 @@ class ExcuseTest {
     assertExcused(runLateFailure("{write: 1}", UncheckedIOException::new));
     assertExcused(
         runLateFailure("{write: 1}", error -> new IllegalStateException("export: " + error)));
+  }
+
+  /** The store keeps the error until its next write, and the library only logs it. */
+  @Test
+  void errorThatIsCaughtAgainExcusesAStopInOtherWords() {
+    Function<IOException, RuntimeException> createFailure =
+        error -> {
+          MonitorCalls.shouldSkipHandler(new Exception("background error", error));
+          return new IllegalStateException("cannot append");
+        };
+
+    assertExcused(
+        Simulation.runScenario(
+            FakeRuns.loadTarget("threads=simulated", List.of())
+                .withTarget(
+                    new FakeTarget(
+                        environment ->
+                            environment
+                                .getProtocolExecutor()
+                                .schedule(() -> exportFile(environment, createFailure), 500))),
+            FakeRuns.createScenario(SCRIPT.formatted("{write: 1}")),
+            RunListener.NONE));
   }
 
   @Test
@@ -186,7 +213,7 @@ class ExcuseTest {
   }
 
   private static void assertExcused(RunOutcome outcome) {
-    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(outcome.verdict()).as("%s", outcome.violation()).isEqualTo(Verdict.PASS);
     assertThat(listExcuses(outcome)).containsExactly(Situation.EXCUSED_BY_INJECTED_ERROR);
   }
 
