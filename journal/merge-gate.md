@@ -66,7 +66,7 @@ No regression exited with 0 or 4. Three of the four on Ratis were reverted fixes
 **The wrong answer.** `live-files-hard-linked` gives the last segment the second name `current`. An old missing sync then had the signature
 `unsynced-write of current`, which the old build cannot have. The guess that a renamed signature always disappears from the new build was wrong: the old one
 remained in 4 runs. In a repeat, 372 variants showed the new signature 106 times on the new build, and the old signature 71 times on the old build and never on the new.
-24 pairs still blamed, because each build places the fault at its own calls. The fourth case above came from this, and the pair is now undecided. Its first
+24 pairs still blamed, probably because each build places the fault at its own calls. The fourth case above came from this, and the pair is now undecided. Its first
 campaign also had a `FileAlreadyExistsException` in the added code, which is a real failure of that combination of patches.
 
 **The other undecided pairs.**
