@@ -4,7 +4,9 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,8 @@ final class Deadlocks {
 
   private void checkLockOwners() {
     ownerCheckScheduled = false;
+    // Thousands of threads may wait for one owner, whose stack is costly to capture.
+    Map<ScheduledThread, Boolean> idleByOwner = new HashMap<>();
     for (ScheduledThread waiter : List.copyOf(liveThreads)) {
       if (!host.isAlive()) {
         return;
@@ -64,7 +68,7 @@ final class Deadlocks {
       if (owner != null
           && waiter.waitStartMicros <= host.getNowMicros() - ABANDONED_LOCK_MICROS
           && scheduler.isIdle()
-          && isLockAbandoned(owner, waiter)) {
+          && isLockAbandoned(owner, waiter, idleByOwner)) {
         host.reportDeadlock(describeThreads(List.of(waiter, owner)));
       }
       scheduleOwnerCheck(waiter);
@@ -74,18 +78,22 @@ final class Deadlocks {
   /**
    * Returns whether {@code owner} has ended or is an idle worker; if so, the stacks are captured.
    */
-  private boolean isLockAbandoned(ScheduledThread owner, ScheduledThread waiter) {
+  private boolean isLockAbandoned(ScheduledThread owner, ScheduledThread waiter, Map<ScheduledThread, Boolean> idleByOwner) {
     if (owner.isStartedByLibrary && owner.body == null) {
       // A synchronizer of the library may allow another thread to release it.
       return waiter.blocker != null
           && !Sandbox.isTargetClass(waiter.blocker.getClass())
           && scheduler.captureStacks(List.of(waiter));
     }
+    return idleByOwner.computeIfAbsent(owner, this::isIdleWorker) && scheduler.captureStacks(List.of(waiter));
+  }
+
+  private boolean isIdleWorker(ScheduledThread owner) {
     // A worker that is preempted in its queue, or waits for a lock there, is not idle.
     return owner.waitKind != null
         && owner.waitKind != WaitKind.DELAY
         && !isWaitingForLock(owner)
-        && scheduler.captureStacks(List.of(owner, waiter))
+        && scheduler.captureStacks(List.of(owner))
         && owner.waitsForTask;
   }
 

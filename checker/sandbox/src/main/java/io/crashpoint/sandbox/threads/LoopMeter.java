@@ -17,6 +17,11 @@ final class LoopMeter {
   private static final int COST_PER_SLICE = 20_000;
   private static final long MAX_DELAY_MICROS = 200_000;
 
+  /** A loop that has polled for this long gets short slices: one iteration shows if it may end. */
+  private static final long LASTING_WAIT_MICROS = 500_000;
+
+  private static final int COST_PER_WAITING_SLICE = 1_000;
+
   /** A task that spins is suspended well before its loop budget ends. */
   private static final long TASK_COST_PER_SLICE = Sandbox.BASE_BUDGET / 10;
 
@@ -94,7 +99,8 @@ final class LoopMeter {
   }
 
   private boolean isSliceExhausted() {
-    return sliceCost > COST_PER_SLICE && !mayContinue();
+    boolean isWaiting = hasPolled && suspendedMicros > LASTING_WAIT_MICROS && (trial == null || trial.getStatus() != LoopTrial.Status.RUNNING);
+    return sliceCost > (isWaiting ? COST_PER_WAITING_SLICE : COST_PER_SLICE) && !mayContinue();
   }
 
   /**
