@@ -1,17 +1,63 @@
 package io.crashpoint.targets.ratis;
 
 import io.crashpoint.target.PayloadCodec;
-import org.apache.ratis.util.IOUtils;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
+import java.io.UncheckedIOException;
 
-/** Serializes a payload. The serialized form of a generated message holds its wire bytes. */
+/**
+ * Serializes a payload. The serialized form of a generated message holds its wire bytes. A class is
+ * described only by its name, since full descriptors took most of the time.
+ */
 final class RatisCodec implements PayloadCodec {
+  private static final class CompactOutput extends ObjectOutputStream {
+    CompactOutput(ByteArrayOutputStream bytes) throws IOException {
+      super(bytes);
+    }
+
+    @Override
+    protected void writeClassDescriptor(ObjectStreamClass descriptor) throws IOException {
+      writeUTF(descriptor.getName());
+    }
+  }
+
+  private static final class CompactInput extends ObjectInputStream {
+    CompactInput(byte[] bytes) throws IOException {
+      super(new ByteArrayInputStream(bytes));
+    }
+
+    @Override
+    protected ObjectStreamClass readClassDescriptor() throws IOException, ClassNotFoundException {
+      return ObjectStreamClass.lookupAny(Class.forName(readUTF()));
+    }
+
+    @Override
+    protected Class<?> resolveClass(ObjectStreamClass descriptor) {
+      return descriptor.forClass();
+    }
+  }
+
   @Override
   public byte[] encodePayload(Object payload) {
-    return IOUtils.object2Bytes(payload);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream output = new CompactOutput(bytes)) {
+      output.writeObject(payload);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    return bytes.toByteArray();
   }
 
   @Override
   public Object decodePayload(byte[] bytes) {
-    return IOUtils.bytes2Object(bytes, Object.class);
+    try (ObjectInputStream input = new CompactInput(bytes)) {
+      return input.readObject();
+    } catch (IOException | ClassNotFoundException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 }
