@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class StrategyDriver implements RunListener {
   private final SearchStrategy strategy;
   private final RunObserver observer;
+  private final RunListener recorder;
   private final RecordingFaultPolicy faultPolicy;
 
   private final RunSeed seed;
@@ -34,7 +35,8 @@ final class StrategyDriver implements RunListener {
    * fault to its strategy.
    */
   StrategyDriver(
-      SearchStrategy strategy, boolean hasParentRun, RunObserver observer, RunSeed seed) {
+      SearchStrategy strategy, boolean hasParentRun, RunObserver observer, RunListener recorder, RunSeed seed) {
+    this.recorder = recorder;
     faultPolicy = new RecordingFaultPolicy(this::chooseFault, seed::setChosenFaults);
     this.seed = seed;
     this.observer = observer;
@@ -51,6 +53,7 @@ final class StrategyDriver implements RunListener {
   public void onCrashPoint(CrashPoint point) {
     crashPointCount++;
     seed.recordProgress();
+    recorder.onCrashPoint(point);
 
     if (!hasParentRun || point.allFaultsInjected()) {
       strategy.onCrashPoint(point, faultPolicy.getPosition(stepIndex));
@@ -61,6 +64,7 @@ final class StrategyDriver implements RunListener {
 
   @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    recorder.onEvent(timeMicros, node, incarnation, sequence, event);
     if (event instanceof Event.Started started
         && started.diskOrigin() != Event.DiskOrigin.RETAINED) {
       strategy.onDiskReplacement(node);
@@ -84,6 +88,7 @@ final class StrategyDriver implements RunListener {
 
   @Override
   public void onFailure(int node, FailureCause cause) {
+    recorder.onFailure(node, cause);
     strategy.onFailure(node);
   }
 

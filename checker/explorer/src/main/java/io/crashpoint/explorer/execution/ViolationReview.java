@@ -9,7 +9,7 @@ import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.triage.attribution.Attributor;
-import io.crashpoint.triage.attribution.NodeRecording;
+import io.crashpoint.triage.attribution.RunRecording;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.RunFinding;
 import java.util.ArrayList;
@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Attributes the violations of one run: its own, and those of its probes, each of which first
@@ -40,6 +39,7 @@ final class ViolationReview {
       ScenarioFactory factory,
       Schedule schedule,
       RunOutcome outcome,
+      RunRecording recording,
       List<Feature> features) {
     this.target = target;
     this.factory = factory;
@@ -47,7 +47,7 @@ final class ViolationReview {
     this.schedule = schedule;
     this.outcome = outcome;
     this.features = new ArrayList<>(features);
-    attributeOutcome(schedule, outcome, null);
+    attributeOutcome(schedule, outcome, recording);
   }
 
   /**
@@ -96,7 +96,7 @@ final class ViolationReview {
   }
 
   private void attributeOutcome(
-      Schedule violatingSchedule, RunOutcome violatingOutcome, @Nullable NodeRecording recording) {
+      Schedule violatingSchedule, RunOutcome violatingOutcome, RunRecording recording) {
     if (violatingOutcome.violation() != null) {
       for (Cause cause :
           Attributor.findCauses(

@@ -19,7 +19,7 @@ import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
-import io.crashpoint.triage.attribution.NodeRecording;
+import io.crashpoint.triage.attribution.RunRecording;
 import io.crashpoint.triage.probe.RecordingFaultPolicy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +41,7 @@ public final class ConfirmationRun implements RunListener {
    *     know
    */
   public record Result(
-      Schedule schedule, RunOutcome outcome, boolean excused, NodeRecording recording) {}
+      Schedule schedule, RunOutcome outcome, boolean excused, RunRecording recording) {}
 
   private final UnconfirmedViolation violation;
   private final Consumer<Schedule> scheduleListener;
@@ -143,8 +143,8 @@ public final class ConfirmationRun implements RunListener {
             this::chooseSecondCrash,
             faults -> scheduleListener.accept(schedule.withAddedFaults(faults)));
     Scenario scenario = factory.createScenario(schedule);
-    NodeRecording recording =
-        new NodeRecording(target, scenario, violation.crashPoint().address().node());
+    RunRecording recording =
+        new RunRecording(target, scenario, violation.crashPoint().address().node());
     recorder = recording.getListener();
     RunOutcome outcome = Simulation.runScenario(target, scenario, this, policy);
     recorder = RunListener.NONE;

@@ -5,6 +5,7 @@ import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -39,6 +40,16 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
     return createHashed(
         Kind.SKIP_FILE_FAULTS,
         LongStream.of(CallAddress.hashRole(address.role()), address.call().ordinal()));
+  }
+
+  /** Returns whether {@code masks} end at {@code address}. It is called for each storage call. */
+  public static boolean isUnmaskedAt(List<Mask> masks, CallAddress address) {
+    for (int index = 0; index < masks.size(); index++) {
+      if (masks.get(index).kind == Kind.UNMASK_NODE && masks.get(index).equals(createUnmasking(address))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public static Mask createSkippedFault(CallAddress address) {

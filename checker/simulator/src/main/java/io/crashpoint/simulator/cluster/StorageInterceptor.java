@@ -99,7 +99,7 @@ final class StorageInterceptor {
     if (chosen != null) {
       injection = new FaultInjector.Injection(chosen, -1);
     }
-    if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(address))) {
+    if (Mask.isUnmaskedAt(masks, address)) {
       masks = List.of();
     }
     if (injection != null && !masks.isEmpty() && isMasked(address, injection.effect().kind())) {

@@ -21,6 +21,9 @@ public record FailureCause(
   /** The message of the exception that is injected into a state machine. */
   public static final String STATE_MACHINE_ERROR = "injected failure of the state machine";
 
+  /** Starts the site of a loop that repeats its state. */
+  public static final String ENDLESS_LOOP_PREFIX = "endless loop in ";
+
   private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
 
   public FailureCause(String reason, String site) {

@@ -152,7 +152,7 @@ final class FailureClassifier {
         Event.FailureKind.HUNG,
         new FailureCause(
             "a loop in " + loopName + " repeats its state",
-            "endless loop in " + FailureCause.formatMethod(loopName)));
+            FailureCause.ENDLESS_LOOP_PREFIX + FailureCause.formatMethod(loopName)));
   }
 
   /** Describes a deadlock by its threads' stacks, and groups it by where they wait. */

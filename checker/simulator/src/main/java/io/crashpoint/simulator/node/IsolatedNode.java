@@ -169,7 +169,18 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       FileRoles roles,
       NodeTime startTime,
       boolean capturePoints) {
-    RunContext context = RunContext.create(target, scenario, new PagePool(0));
+    return probeRecovery(RunContext.create(target, scenario, new PagePool(0)), node, image, roles, startTime, capturePoints);
+  }
+
+  /** Reports a hang or a stall after a tenth of its usual time, which is no verdict. */
+  public static Recovery probeWithShortTimeouts(
+      LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles, NodeTime startTime) {
+    RunContext context = RunContext.create(target, scenario, new PagePool(0)).withShortTimeouts();
+    return probeRecovery(context, node, image, roles, startTime, /* capturePoints= */ false);
+  }
+
+  private static Recovery probeRecovery(
+      RunContext context, int node, DiskImage image, FileRoles roles, NodeTime startTime, boolean capturePoints) {
     context.queue().advanceTime(startTime.virtualMicros());
     IsolatedNode probe =
         new IsolatedNode(context, node, startTime.incarnationNumber(), image, roles);
@@ -198,7 +209,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
         readSet,
         files,
         probe.points,
-        new WorkloadTrace(target, scenario, observations));
+        new WorkloadTrace(context.target(), context.scenario(), observations));
   }
 
   private static boolean waitForRecovery(

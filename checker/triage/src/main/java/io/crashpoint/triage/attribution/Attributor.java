@@ -40,6 +40,9 @@ public final class Attributor {
   /** Further back, a window's start is found by bisection. */
   private static final int LINEAR_STEP_COUNT = 32;
 
+  /** Further back, the bisection spans incarnations. */
+  private static final int LINEAR_INCARNATION_COUNT = 4;
+
   /** The events after a crash within which the uncrashed node must show the same defect. */
   private static final int MAX_EVENT_DISTANCE = 500;
 
@@ -67,21 +70,19 @@ public final class Attributor {
     this.scenario = scenario;
     this.history = history;
     this.outcome = outcome;
-    Violation actual = outcome.violation();
-    boolean endsRun =
-        actual != null
-            && actual.node() == violation.node()
-            && actual.incarnation() == violation.incarnation()
-            && actual.sequence() == violation.sequence();
-    symptom = new Symptom(violation, endsRun ? outcome.failureSite() : history.getFailureSite());
+    symptom = createSymptom(violation, history.getContext(), outcome);
     checkpoints = history.listCheckpoints();
     trials = new CrashTrials(target, scenario, history, symptom);
     errorTrials = new ErrorTrials(target, scenario, history, symptom);
   }
 
+  private static Symptom createSymptom(Violation violation, ViolationContext context, RunOutcome outcome) {
+    return new Symptom(violation, context.endsAt(outcome.violation()) ? outcome.failureSite() : context.getFailureSite());
+  }
+
   /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
   private static Attributor replayRun(LoadedTarget target, Scenario scenario, Violation violation) {
-    NodeHistory history = new NodeHistory(target, scenario, NodeHistory.End.createAt(violation));
+    NodeHistory history = new NodeHistory(target, scenario, violation.node(), new ViolationContext(target, violation));
     return new Attributor(
         target, scenario, violation, history, Simulation.runScenario(target, scenario, history));
   }
@@ -101,7 +102,7 @@ public final class Attributor {
       LoadedTarget target,
       Scenario scenario,
       RunOutcome outcome,
-      @Nullable NodeRecording recording) {
+      @Nullable RunRecording recording) {
     Violation violation = Objects.requireNonNull(outcome.violation());
     if (violation.rule() == Rule.NO_PROGRESS
         && !outcome.failureSite().isEmpty()
@@ -112,6 +113,10 @@ public final class Attributor {
               new Symptom(violation, outcome.failureSite()),
               NodeAction.listLibraryFrames(target, outcome.failureStack()),
               outcome.statistics().getEventCount() - 1));
+    }
+    ViolationContext context = recording == null ? null : recording.findContext(violation);
+    if (context != null && !context.isViolatedInRecovery() && !violation.cause().equals("stalled")) {
+      return List.of(CauseBuilder.createProtocolCause(context, createSymptom(violation, context, outcome), List.of()));
     }
     NodeHistory recorded = recording == null ? null : recording.findHistory(violation);
     Attributor attributor =
@@ -147,14 +152,15 @@ public final class Attributor {
 
   /** Runs {@code scenario}, and returns whether {@link #findCause} finds a cause. */
   public static boolean showsCause(LoadedTarget target, Scenario scenario, String findingId) {
-    return findCause(
-            target, scenario, Simulation.runScenario(target, scenario, RunListener.NONE), findingId)
-        .isPresent();
+    RunRecording recording = new RunRecording(target);
+    RunOutcome outcome = Simulation.runScenario(target, scenario, recording.getListener());
+    return outcome.violation() != null
+        && findCauses(target, scenario, outcome, recording).stream().anyMatch(cause -> cause.id().equals(findingId));
   }
 
   private List<Cause> explainViolation() {
     int crashIndex = findCrashBefore(checkpoints.size());
-    if (history.isViolatedInRecovery() && crashIndex >= 0) {
+    if (history.getContext().isViolatedInRecovery() && crashIndex >= 0) {
       if (trials.isViolated(checkpoints.get(crashIndex), getCrash(crashIndex))) {
         return explainCrash(crashIndex, getCrash(crashIndex));
       }
@@ -171,7 +177,7 @@ public final class Attributor {
         return List.of(createBuilder().createRecoveryError(causalError));
       }
     }
-    return List.of(createBuilder().createProtocolCause());
+    return List.of(CauseBuilder.createProtocolCause(history.getContext(), symptom, masks));
   }
 
   private List<Cause> explainCrash(int crashIndex, FaultEffect crash) {
@@ -297,11 +303,13 @@ public final class Attributor {
   private List<Cause> explainWindow(int endIndex) {
     int start;
     int crashIndex = endIndex;
-    // A node that cannot restart passes the window on through thousands of incarnations.
+    int incarnationCount = 0;
     do {
       int last = crashIndex;
-      crashIndex = findCrashBefore(last);
-      start = findKillWindowStart(crashIndex + 1, last);
+      // A node that cannot restart passes the window on through thousands of incarnations.
+      int first = ++incarnationCount > LINEAR_INCARNATION_COUNT ? 0 : findCrashBefore(last) + 1;
+      start = findKillWindowStart(first, last);
+      crashIndex = findCrashBefore(start);
     } while (start == crashIndex + 1
         && crashIndex >= 0
         && trials.isViolated(checkpoints.get(crashIndex), CrashTrials.KILL));
@@ -314,7 +322,7 @@ public final class Attributor {
     NodeAction action = first.action();
     Symptom firstSymptom = trials.findSymptom(first, CrashTrials.KILL, List.of());
     if (start == 0 || action == null || firstSymptom == null) {
-      return List.of(createBuilder().createProtocolCause());
+      return List.of(CauseBuilder.createProtocolCause(history.getContext(), symptom, masks));
     }
     if (masks.isEmpty()) {
       // An error stops the node inside a window, as a crash does.

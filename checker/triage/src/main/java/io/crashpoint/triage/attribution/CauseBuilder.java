@@ -183,18 +183,20 @@ final class CauseBuilder {
   }
 
   /** No change of a crash removes the observed symptom. */
-  Cause createProtocolCause() {
-    NodeAction offender = history.getOffendingAction();
+  static Cause createProtocolCause(ViolationContext context, Symptom observed, Collection<Mask> masks) {
+    List<Cause.Stack> stacks = new ArrayList<>();
+    List<CodeLocation> failureFrames = context.listFailureFrames();
+    NodeAction offender = context.getOffendingAction();
     // Wrong voters show at whichever message the node sends next, so their last change counts.
     boolean isWrongVoters = observed.violation().rule() == Rule.WRONG_VOTERS;
-    NodeAction change = isWrongVoters ? history.getLastHistoryChange() : null;
+    NodeAction change = isWrongVoters ? context.getLastHistoryChange() : null;
     String rule = getRuleId(observed);
     String signature = observed.formatKey();
     String summary = "The node breaks " + rule + "; no repair was found.";
-    if (!history.getFailureFrames().isEmpty()) {
+    if (!failureFrames.isEmpty()) {
       summary =
           "An exception in "
-              + history.getFailureFrames().get(0).formatMethod()
+              + failureFrames.get(0).formatMethod()
               + " breaks "
               + rule
               + ".";
@@ -209,8 +211,8 @@ final class CauseBuilder {
       signature = rule + ": after " + change.getName();
       stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
-
-    return finishCause(signature, formatTitle(observed, signature), summary, "");
+    addException(context, Cause.StackKind.ACTION, stacks);
+    return new Cause(sanitizeSignature(signature), formatTitle(observed, signature), summary, "", List.copyOf(masks), List.copyOf(stacks));
   }
 
   /** {@code frames} are those of the exception or the wait behind {@code stall}, if any. */
@@ -268,16 +270,16 @@ final class CauseBuilder {
   }
 
   private Cause finishCause(String signature, String title, String summary, String repair) {
-    if (!history.getFailureFrames().isEmpty()) {
-      stacks.add(
-          new Cause.Stack(
-              "exception",
-              repair.isEmpty() ? Cause.StackKind.ACTION : Cause.StackKind.DETECTION,
-              history.getEventCount() - 1,
-              history.getFailureFrames()));
-    }
+    addException(history.getContext(), repair.isEmpty() ? Cause.StackKind.ACTION : Cause.StackKind.DETECTION, stacks);
     return new Cause(
         sanitizeSignature(signature), title, summary, repair, masks, List.copyOf(stacks));
+  }
+
+  private static void addException(ViolationContext context, Cause.StackKind kind, List<Cause.Stack> stacks) {
+    List<CodeLocation> frames = context.listFailureFrames();
+    if (!frames.isEmpty()) {
+      stacks.add(new Cause.Stack("exception", kind, context.getEventCount() - 1, frames));
+    }
   }
 
   private static boolean removesData(NodeAction action) {

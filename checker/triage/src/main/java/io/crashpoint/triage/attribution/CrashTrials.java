@@ -16,6 +16,7 @@ import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -92,15 +93,7 @@ final class CrashTrials {
     IsolatedNode.Recovery recovery =
         recoveriesByFingerprint.computeIfAbsent(
             image.getFingerprint(),
-            fingerprint ->
-                IsolatedNode.probeRecovery(
-                    target,
-                    history.adaptToCluster(scenario),
-                    obligation.node,
-                    image,
-                    roles,
-                    history.getLastCallTime().addDowntime(KILL),
-                    /* capturePoints= */ false));
+            fingerprint -> recoverImage(obligation.node, image));
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       return failure.faultInjected()
@@ -112,6 +105,18 @@ final class CrashTrials {
     Violation violation =
         history.getValidator().checkRecovery(obligation, recovery.state()).violation();
     return violation == null ? null : new Symptom(violation, "");
+  }
+
+  /** Each trial of a hang would spin for seconds, although the run has already proved that hang. */
+  private IsolatedNode.Recovery recoverImage(int node, DiskImage image) {
+    NodeTime startTime = history.getLastCallTime().addDowntime(KILL);
+    if (original.isHang()) {
+      IsolatedNode.Recovery recovery = IsolatedNode.probeWithShortTimeouts(target, history.adaptToCluster(scenario), node, image, roles, startTime);
+      if (recovery.state() != null || recovery.failureSite().equals(original.failureSite())) {
+        return recovery;
+      }
+    }
+    return IsolatedNode.probeRecovery(target, history.adaptToCluster(scenario), node, image, roles, startTime, /* capturePoints= */ false);
   }
 
   boolean isUndecided(Checkpoint checkpoint) {

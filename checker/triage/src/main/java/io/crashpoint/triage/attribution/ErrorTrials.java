@@ -59,7 +59,7 @@ final class ErrorTrials {
           BoundedReplay.runScenario(
                   target,
                   skipErrors(errors, keptCount),
-                  BoundedReplay.computeEventLimit(history.getEventCount()))
+                  BoundedReplay.computeEventLimit(history.getContext().getEventCount()))
               .map(RunOutcome::violation)
               .orElse(null);
       if (actual != null
@@ -95,7 +95,8 @@ final class ErrorTrials {
       NodeAction kept = keptCount == 0 ? null : errors.get(keptCount - 1);
       if (hasWindow(
           skipErrors(errors, keptCount),
-          NodeHistory.End.createAt(symptom.violation()),
+          symptom.violation().node(),
+          symptom.violation(),
           window,
           checkpoint ->
               checkpoint.incarnation() >= first.incarnation() && hasLastError(checkpoint, kept))) {
@@ -141,8 +142,8 @@ final class ErrorTrials {
             index ->
                 hasWindow(
                     errorFree.withSeedAndFaults(scenario.seed() + index / 2, scenario.faults()),
-                    NodeHistory.End.createUnreachable(
-                        index % 2 == 0 ? symptom.violation().node() : index / 2 % nodeCount),
+                    index % 2 == 0 ? symptom.violation().node() : index / 2 % nodeCount,
+                    null,
                     window,
                     checkpoint -> checkpoint.ioError() == null));
   }
@@ -154,9 +155,10 @@ final class ErrorTrials {
         : actual != null && actual.getAddress().equals(expected.getAddress());
   }
 
+  /** Records {@code node} up to the event of {@code end}, or for null up to any violation. */
   private boolean hasWindow(
-      Scenario replayed, NodeHistory.End end, Window window, Predicate<Checkpoint> isEligible) {
-    NodeHistory control = new NodeHistory(target, replayed, end);
+      Scenario replayed, int node, @Nullable Violation end, Window window, Predicate<Checkpoint> isEligible) {
+    NodeHistory control = new NodeHistory(target, replayed, node, new ViolationContext(target, end));
     replayWork += Simulation.runScenario(target, replayed, control).statistics().getWork();
     return hasWindow(replayed, control, window, isEligible);
   }

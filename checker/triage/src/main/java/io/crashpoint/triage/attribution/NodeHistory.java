@@ -4,7 +4,6 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.model.Violation;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -21,8 +20,6 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
-import io.crashpoint.trace.Message;
-import io.crashpoint.triage.finding.CodeLocation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,41 +36,14 @@ final class NodeHistory implements RunListener {
   /** A checkpoint keeps the snapshots on its disk in memory. */
   private static final long MAX_SNAPSHOT_BYTES = 128 << 20;
 
-  /** The event at which the recording of a node ends. */
-  record End(int node, int incarnation, long sequence) {
-    static End createAt(Violation violation) {
-      return new End(violation.node(), violation.incarnation(), violation.sequence());
-    }
-
-    private static final int UNKNOWN_INCARNATION = -2;
-
-    /**
-     * Returns an end that becomes known if an event of {@code node} is the run's first violation.
-     */
-    static End createAtFirstViolation(int node) {
-      return new End(node, UNKNOWN_INCARNATION, -1);
-    }
-
-    boolean isUnknown() {
-      return incarnation == UNKNOWN_INCARNATION;
-    }
-
-    static End createUnreachable(int node) {
-      return new End(node, -1, -1);
-    }
-  }
-
   private final LoadedTarget target;
-  private End end;
+  private final int node;
+  private final ViolationContext context;
   private final long maxSnapshotCount;
   private final ArrayDeque<Checkpoint> checkpoints = new ArrayDeque<>();
   private final ArrayDeque<Checkpoint> snapshotCheckpoints = new ArrayDeque<>();
-  private List<CodeLocation> failureFrames = List.of();
-  private String failureSite = "";
   private @Nullable NodeAction request;
-  private @Nullable NodeAction lastHistoryChange;
   private boolean recovered;
-  private boolean violatedInRecovery;
   private @Nullable CrashPoint lastPoint;
   private @Nullable NodeAction nextCall;
   private @Nullable NodeAction runningCall;
@@ -84,7 +54,6 @@ final class NodeHistory implements RunListener {
   private @Nullable NodeAction earlierError;
 
   private Loss lossAtStop = Loss.NONE;
-  private @Nullable NodeAction offendingAction;
 
   private final FileOrigins origins = new FileOrigins();
   private final RestartFailures restartFailures = new RestartFailures();
@@ -93,13 +62,19 @@ final class NodeHistory implements RunListener {
   private boolean crashInjected;
   private @Nullable CallAddress crashedCall;
   private boolean powerLostAfterSave;
-  private long eventCount;
+  private boolean ended;
+
+  /** That of the event being recorded, or else of the next one. */
+  private long eventIndex;
+
   private int incarnation;
   private List<Mask> masks;
 
-  NodeHistory(LoadedTarget target, Scenario scenario, End end) {
+  /** Passes the run on to {@code context}, and records until that has seen its violation. */
+  NodeHistory(LoadedTarget target, Scenario scenario, int node, ViolationContext context) {
     this.target = target;
-    this.end = end;
+    this.node = node;
+    this.context = context;
     masks = scenario.masks();
     maxSnapshotCount =
         1 + MAX_SNAPSHOT_BYTES / (1 + scenario.settings().getLong(ClusterSettings.SNAPSHOT_BYTES));
@@ -108,18 +83,23 @@ final class NodeHistory implements RunListener {
   @Override
   public void onCrashPoint(CrashPoint point) {
     restartFailures.onCrashPoint(point);
-    if (point.address().node() == end.node() && offendingAction == null) {
+    context.onCrashPoint(point);
+    if (point.address().node() == node && !ended) {
       finishCall();
       lastPoint = point;
       nextCall = null;
-      if (!masks.isEmpty() && masks.contains(Mask.createUnmasking(point.address()))) {
+      if (Mask.isUnmaskedAt(masks, point.address())) {
         masks = List.of();
       }
     }
   }
 
-  End getEnd() {
-    return end;
+  int getNode() {
+    return node;
+  }
+
+  ViolationContext getContext() {
+    return context;
   }
 
   /** Returns the masks that applied to the node's last crash. */
@@ -129,7 +109,7 @@ final class NodeHistory implements RunListener {
 
   @Override
   public void onFault(InjectedFault fault) {
-    if (fault.node() != end.node() || offendingAction != null) {
+    if (fault.node() != node || ended) {
       return;
     }
     FaultEffect effect = fault.effect();
@@ -157,43 +137,33 @@ final class NodeHistory implements RunListener {
   }
 
   @Override
-  public void onFailure(int node, FailureCause cause) {
-    if (node == end.node()
-        && (incarnation == end.incarnation() || end.isUnknown())
-        && offendingAction == null) {
-      failureFrames = NodeAction.listLibraryFrames(target, cause.stack());
-      failureSite = cause.site();
-    }
+  public void onFailure(int failedNode, FailureCause cause) {
+    context.onFailure(failedNode, cause);
   }
 
   @Override
-  public void onEvent(long timeMicros, int node, int number, long sequence, Event event) {
-    restartFailures.onEvent(timeMicros, node, number, sequence, event);
-    if (node == end.node() && offendingAction == null) {
-      recordOwnEvent(number, sequence, event);
+  public void onEvent(long timeMicros, int eventNode, int number, long sequence, Event event) {
+    restartFailures.onEvent(timeMicros, eventNode, number, sequence, event);
+    eventIndex = context.getEventCount();
+    context.onEvent(timeMicros, eventNode, number, sequence, event);
+    if (eventNode == node && !ended) {
+      recordOwnEvent(number, event);
     }
-    eventCount++;
+    eventIndex++;
   }
 
   /** A stack is costly, and a read needs one only if it fails. The call must not have returned. */
   private NodeAction captureNextCall() {
     if (nextCall == null) {
-      nextCall = NodeAction.captureCall(target, Objects.requireNonNull(lastPoint), eventCount);
+      nextCall = NodeAction.captureCall(target, Objects.requireNonNull(lastPoint), eventIndex);
     }
     return nextCall;
   }
 
-  private void recordOwnEvent(int number, long sequence, Event event) {
+  private void recordOwnEvent(int number, Event event) {
     finishCall();
-    Violation first =
-        end.isUnknown() && lastPoint != null ? lastPoint.validator().getFirstViolation() : null;
-    if (first != null && End.createAt(first).equals(new End(end.node(), number, sequence))) {
-      end = End.createAt(first);
-    }
-    if (number == end.incarnation() && sequence == end.sequence()) {
-      offendingAction = NodeAction.captureEvent(target, event, eventCount);
-      violatedInRecovery =
-          !recovered && (event instanceof Event.Recovered || event instanceof Event.Failed);
+    if (context.getOffendingAction() != null) {
+      ended = true;
     } else if (event instanceof Event.Started started) {
       startIncarnation(number, started.diskOrigin());
     } else if (lastPoint != null) {
@@ -203,10 +173,6 @@ final class NodeHistory implements RunListener {
 
   private void startIncarnation(int number, Event.DiskOrigin origin) {
     incarnation = number;
-    if (end.isUnknown()) {
-      failureFrames = List.of();
-      failureSite = "";
-    }
     ioError = null;
     earlierError = null;
     lossAtStop = Loss.NONE;
@@ -231,7 +197,7 @@ final class NodeHistory implements RunListener {
       if (called.failed()) {
         recordError(captureNextCall());
       }
-      callObligation = point.validator().captureObligation(end.node());
+      callObligation = point.validator().captureObligation(node);
       if (!called.failed() && isRestOfShortWrite(point.call())) {
         ioError = earlierError;
         earlierError = null;
@@ -244,19 +210,12 @@ final class NodeHistory implements RunListener {
           point.disk().captureState(),
           FaultEffect.create(FaultKind.PROCESS_KILL, lossAtStop));
     } else if (canChangeObligation(event)) {
-      NodeAction action = NodeAction.captureEvent(target, event, eventCount);
+      NodeAction action = NodeAction.captureEvent(target, event, eventIndex);
       recovered |= event instanceof Event.Recovered;
       if (event instanceof Event.LogTruncated || event instanceof Event.InstallStarted) {
         request = action;
       } else if (event instanceof Event.InstallFinished) {
         request = null;
-      }
-      if (event instanceof Event.LogTruncated
-          || event instanceof Event.InstallFinished
-          || event instanceof Event.Recovered) {
-        lastHistoryChange = action;
-      } else if (event instanceof Event.MessageSent) {
-        lastHistoryChange = null;
       }
       addCheckpoint(action, point.disk().captureState(), null);
     }
@@ -273,8 +232,7 @@ final class NodeHistory implements RunListener {
 
   private static boolean canChangeObligation(Event event) {
     if (event instanceof Event.MessageSent sent) {
-      Message.Kind kind = sent.message().kind();
-      return kind != Message.Kind.HEARTBEAT && kind != Message.Kind.HEARTBEAT_RESPONSE;
+      return !ViolationContext.isHeartbeat(sent);
     }
     return event instanceof Event.Claim
         || event instanceof Event.Recovered
@@ -301,7 +259,7 @@ final class NodeHistory implements RunListener {
   private void addCheckpoint(
       @Nullable NodeAction action, DiskState disk, @Nullable FaultEffect crash) {
     if (lastPoint != null) {
-      RecoveryObligation obligation = lastPoint.validator().captureObligation(end.node());
+      RecoveryObligation obligation = lastPoint.validator().captureObligation(node);
       checkpoints.add(
           new Checkpoint(
               incarnation,
@@ -363,38 +321,9 @@ final class NodeHistory implements RunListener {
     return checkpoints.stream().map(Checkpoint::action).filter(Objects::nonNull);
   }
 
-  /**
-   * Returns the last truncation, finished install or recovery that no message followed, or null.
-   */
-  @Nullable NodeAction getLastHistoryChange() {
-    return lastHistoryChange;
-  }
-
-  /** Returns the event that broke the rule; null if the rule was checked at the end of the run. */
-  @Nullable NodeAction getOffendingAction() {
-    return offendingAction;
-  }
-
   /** Returns the last call of the last incarnation that failed, or null. */
   @Nullable NodeAction getIoError() {
     return ioError;
-  }
-
-  boolean isViolatedInRecovery() {
-    return violatedInRecovery;
-  }
-
-  /** Returns the library's frames of the exception that ended the last incarnation, if any. */
-  List<CodeLocation> getFailureFrames() {
-    return failureFrames;
-  }
-
-  String getFailureSite() {
-    return failureSite;
-  }
-
-  long getEventCount() {
-    return eventCount;
   }
 
   List<NodeAction> getFailedCalls() {

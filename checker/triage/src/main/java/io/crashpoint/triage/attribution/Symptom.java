@@ -49,6 +49,10 @@ record Symptom(Violation violation, String failureSite) {
         || violation.rule() == Rule.WRONG_RECOVERED_VOTERS;
   }
 
+  boolean isHang() {
+    return failureSite.startsWith(FailureCause.ENDLESS_LOOP_PREFIX);
+  }
+
   boolean isWrongSnapshot() {
     return violation.rule() == Rule.WRONG_SNAPSHOT_DATA
         || violation.rule() == Rule.WRONG_SNAPSHOT_VOTERS;

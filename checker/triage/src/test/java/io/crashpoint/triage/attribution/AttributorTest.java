@@ -336,6 +336,12 @@ class AttributorTest {
     assertThat(cause.signature()).startsWith("unsaved-entry-committed: ");
     assertThat(cause.repair()).isEmpty();
     assertThat(cause.masks()).isEmpty();
+
+    Scenario scenario = createScenario("steps: [{wait: 1s}]");
+    RunRecording recording = new RunRecording(target);
+    RunOutcome outcome = Simulation.runScenario(target, scenario, recording.getListener());
+    // A replay on the correct library would be refused.
+    assertThat(Attributor.findCauses(raft, scenario, outcome, recording)).map(Cause::signature).containsExactly(cause.signature());
   }
 
   @Test
@@ -387,10 +393,12 @@ class AttributorTest {
 
   private static Cause findCause(LoadedTarget target, String config) {
     Scenario scenario = createScenario(config);
-    RunOutcome outcome = runScenario(target, scenario);
+    RunRecording recording = new RunRecording(target);
+    RunOutcome outcome = Simulation.runScenario(target, scenario, recording.getListener());
     assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.VIOLATION);
     List<Cause> causes = Attributor.findCauses(target, scenario, outcome);
     assertThat(causes).hasSize(1);
+    assertThat(Attributor.findCauses(target, scenario, outcome, recording)).map(Cause::signature).containsExactly(causes.get(0).signature());
     return causes.get(0);
   }
 
