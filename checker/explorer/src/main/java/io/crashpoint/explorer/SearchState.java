@@ -10,6 +10,7 @@ public final class SearchState {
   private final SearchSnapshot snapshot;
   private final FeatureCounts ownFeatures = new FeatureCounts();
   private final Map<String, FindingGroup> groupsById = new LinkedHashMap<>();
+  private final SharedRecoveries sharedRecoveries = new SharedRecoveries();
   private long ownRunCount;
 
   /** Creates the state of a campaign's first run. */
@@ -61,6 +62,10 @@ public final class SearchState {
     boolean first = !groupsById.containsKey(group.id());
     groupsById.merge(group.id(), group, FindingGroup::mergeGroup);
     return first;
+  }
+
+  public SharedRecoveries getSharedRecoveries() {
+    return sharedRecoveries;
   }
 
   /** Returns what the task's own runs reported. */

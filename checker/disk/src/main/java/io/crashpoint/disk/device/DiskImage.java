@@ -23,6 +23,11 @@ public final class DiskImage {
     return state.getFingerprint();
   }
 
+  /** Like {@link #getFingerprint}, but it reads every file, and so is valid between runs. */
+  public long hashContent() {
+    return state.hashContent();
+  }
+
   /**
    * Returns whether the calls that produced {@code readSet} would get the same results from this
    * image. It ignores unsynced state, and has the same scope as {@link #getFingerprint()}.

@@ -6,6 +6,7 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RecoveryAnswer;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -50,6 +51,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private final CampaignConfig config;
   private final List<Fault> faults;
   private final Scenario scenario;
+  private final SharedRecoveries sharedRecoveries;
   private final Consumer<ProbedCrash> probeListener;
 
   /** Whether another run has the disk of this one's first crash, and so its second crashes. */
@@ -80,7 +82,8 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private boolean secondDiskReplaced;
 
   ExhaustiveStrategy(
-      CampaignConfig config, RunTask task, Scenario scenario, Consumer<ProbedCrash> probeListener) {
+      CampaignConfig config, RunTask task, Scenario scenario, SharedRecoveries sharedRecoveries, Consumer<ProbedCrash> probeListener) {
+    this.sharedRecoveries = sharedRecoveries;
     this.probeListener = probeListener;
     this.config = config;
     faults = task.schedule().faults();
@@ -295,7 +298,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   /** Judges the crash by recovery alone, whose violation no run of this script can confirm. */
   private RecoveryAnswer recoverReplacedDisk(CapturedCrashPoint point, FaultEffect effect) {
-    RecoveredState state = new SecondCrashFilter(scenario).findRecoveredState(point, effect);
+    RecoveredState state = new SecondCrashFilter(scenario, sharedRecoveries).findRecoveredState(point, effect);
     if (state == null) {
       // A node with a damaged disk may refuse to start.
       return createProber().probeCrash(point, effect).findingId().isEmpty()
@@ -331,8 +334,9 @@ final class ExhaustiveStrategy implements SearchStrategy {
     if (firstFault == null || secondCrashes.isEmpty()) {
       return 0;
     }
-    SecondCrashFilter filter = new SecondCrashFilter(scenario);
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, sharedRecoveries);
     filter.addFirstCrash(secondCrashes.get(0).point(), firstFault, firstRecoveredState);
+    long firstRecoveryCount = filter.getRecoveryCount();
     secondCrashes.stream()
         .collect(
             Collectors.groupingBy(
@@ -341,7 +345,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
                 Collectors.toList()))
         .values()
         .forEach(crashes -> filterCrashes(filter, crashes));
-    return filter.getRecoveryCount() - 1;
+    return filter.getRecoveryCount() - firstRecoveryCount;
   }
 
   /** Filters the {@code crashes} in the recovery, or those after it. */

@@ -1,16 +1,17 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.explorer.SharedRecoveries;
+import io.crashpoint.explorer.SharedRecoveries.Outcome;
+import io.crashpoint.explorer.SharedRecoveries.Recovery;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
-import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.node.WorkloadTrace;
@@ -19,11 +20,9 @@ import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,27 +31,23 @@ import org.jspecify.annotations.Nullable;
  * crash or of an earlier second one.
  */
 final class SecondCrashFilter {
-  /**
-   * What the rest of a run depends on. {@code contentHash} covers the names and the bytes of the
-   * {@code files} that recovery left.
-   */
-  private record Outcome(RecoveredState state, List<FileSummary> files, long contentHash) {}
-
   /** After the recovery, hundreds of losses at one call can give one violating {@code state}. */
   private record ViolatingCrash(CallAddress address, FaultKind kind, RecoveredState state) {}
 
   private final Scenario scenario;
+  private final SharedRecoveries sharedRecoveries;
 
-  /** The value gives the outcome under an obligation, which is empty if the recovery fails. */
-  private final Map<CrashKey.Disk, Function<WorkloadObligation, Optional<Outcome>>> outcomesByDisk =
+  private final Map<CrashKey.Disk, Recovery> outcomesByDisk =
       new HashMap<>();
 
   private final Set<CrashKey> crashes = new HashSet<>();
   private final Set<Outcome> testedOutcomes = new HashSet<>();
   private final Set<ViolatingCrash> testedViolations = new HashSet<>();
   private boolean isolationValid;
+  private long recoveryCount;
 
-  SecondCrashFilter(Scenario scenario) {
+  SecondCrashFilter(Scenario scenario, SharedRecoveries sharedRecoveries) {
+    this.sharedRecoveries = sharedRecoveries;
     this.scenario = scenario;
   }
 
@@ -103,7 +98,7 @@ final class SecondCrashFilter {
   }
 
   long getRecoveryCount() {
-    return outcomesByDisk.size();
+    return recoveryCount;
   }
 
   private DiskImage createImage(DiskState disk, FaultEffect effect) {
@@ -115,8 +110,8 @@ final class SecondCrashFilter {
     return outcomesByDisk
         .computeIfAbsent(
             new CrashKey.Disk(effect.kind(), image.getFingerprint()),
-            disk -> recoverImage(point, effect, image))
-        .apply(point.workload());
+            disk -> sharedRecoveries.findRecovery(point.nextSetup(), point.address().node(), effect.kind(), image, () -> recoverImage(point, effect, image)))
+        .findOutcome(point.workload());
   }
 
   private static IsolatedNode.Recovery probeRecovery(
@@ -132,8 +127,9 @@ final class SecondCrashFilter {
         /* capturePoints= */ true);
   }
 
-  private static Function<WorkloadObligation, Optional<Outcome>> recoverImage(
+  private Recovery recoverImage(
       CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
+    recoveryCount++;
     IsolatedNode.Recovery recovery = probeRecovery(point, effect, image);
     RecoveredState state = recovery.state();
     if (state == null) {
@@ -141,10 +137,10 @@ final class SecondCrashFilter {
     }
     DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
     Outcome outcome =
-        new Outcome(
+        Outcome.create(
             state,
             finalDisk.listFiles(),
-            finalDisk.createImage(DiskModel.LINUX, Loss.NONE).getFingerprint());
+            finalDisk.createImage(DiskModel.LINUX, Loss.NONE));
     WorkloadTrace workload = recovery.workload();
     return obligation ->
         workload.findProblem(obligation) == null ? Optional.of(outcome) : Optional.empty();

@@ -9,6 +9,7 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
@@ -58,6 +59,7 @@ class SecondCrashFilterTest {
             new RunTask(
                 1, Schedule.createFresh(0, 1).withFault(new Fault(FIRST_CRASH, KILL), null), 1),
             scenario,
+            new SharedRecoveries(),
             crash -> {});
     runScenario(
         point -> {
@@ -101,7 +103,7 @@ class SecondCrashFilterTest {
   @ValueSource(booleans = {true, false})
   void recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster(boolean agrees) {
     runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario);
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
     filter.addFirstCrash(points.get(0), createFirstCrash(), agrees ? recoveredState : null);
 
     assertThat(filter.addSecondCrash(points.get(0), KILL)).isEqualTo(!agrees);
@@ -110,13 +112,29 @@ class SecondCrashFilterTest {
   @Test
   void equalViolatingStatesAfterTheRecoveryGetOneRunForEachCall() throws IOException {
     runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario);
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
     filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
     int lastIndex = points.size() - 1;
 
     assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "first"), KILL)).isTrue();
     assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "second"), KILL)).isFalse();
     assertThat(filter.addSecondCrash(replaceDisk(lastIndex - 1, "third"), KILL)).isTrue();
+  }
+
+  @Test
+  void laterRunRecoversOnlyTheDisksThatAreNew() throws IOException {
+    SharedRecoveries shared = new SharedRecoveries();
+    runScenario(point -> {});
+    RecoveredState expected =
+        new SecondCrashFilter(scenario, shared).findRecoveredState(replaceDisk(0, "first"), KILL);
+    points.clear();
+    runScenario(point -> {});
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, shared);
+
+    assertThat(filter.findRecoveredState(replaceDisk(0, "first"), KILL)).isNotNull().isEqualTo(expected);
+    assertThat(filter.getRecoveryCount()).isZero();
+    filter.findRecoveredState(replaceDisk(0, "second"), KILL);
+    assertThat(filter.getRecoveryCount()).isOne();
   }
 
   /** Returns a point with the first point's disk, plus the empty file {@code fileName}. */

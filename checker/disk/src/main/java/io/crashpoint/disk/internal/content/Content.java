@@ -118,6 +118,13 @@ public final class Content {
     return hash;
   }
 
+  /** Unlike {@link #getHash}, it reads the bulk pages. The content must fit into an array. */
+  public long hashBytes() {
+    byte[] bytes = new byte[Math.toIntExact(size)];
+    readBytes(0, bytes.length, ByteBuffer.wrap(bytes));
+    return Hashes.hashBytes(bytes, 0, bytes.length);
+  }
+
   /** Returns a hash of the bytes in the range, in logarithmic time. */
   public long hashRange(long start, long end) {
     if (newest == null) {

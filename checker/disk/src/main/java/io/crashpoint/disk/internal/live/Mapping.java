@@ -197,7 +197,8 @@ final class Mapping {
     ByteBuffer loaded = ByteBuffer.allocate(target.capacity());
     content.readBytes(part.start(), loaded.capacity(), loaded);
     ByteBuffer previous = slicePart(fileBytes, part);
-    for (int index = 0; index < loaded.capacity(); index++) {
+    int firstIndex = loaded.clear().mismatch(previous);
+    for (int index = firstIndex; firstIndex >= 0 && index < loaded.capacity(); index++) {
       if (loaded.get(index) != previous.get(index)) {
         previous.put(index, loaded.get(index));
         target.put(index, loaded.get(index));

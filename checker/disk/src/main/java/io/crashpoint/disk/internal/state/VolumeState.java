@@ -136,6 +136,18 @@ public final class VolumeState {
     return files;
   }
 
+  /** Each file must fit into an array. */
+  public long hashContent() {
+    long hash = getFingerprint();
+    for (Namespace.Link link : listLinks()) {
+      InodeState inode = getInode(link.inode());
+      if (!inode.isDirectory()) {
+        hash += Hashes.combineHashes(link.pathHash(), inode.visible().hashBytes());
+      }
+    }
+    return hash;
+  }
+
   public long getFingerprint() {
     if (fingerprint == 0) {
       long hash = journal.getCurrentNamespace().hashHardLinks();
