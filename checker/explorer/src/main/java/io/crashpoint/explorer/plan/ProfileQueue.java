@@ -109,13 +109,22 @@ final class ProfileQueue {
   }
 
   PlannedRun chooseRun() {
+    return chooseRun(0);
+  }
+
+  /** Like {@link #chooseRun()}, but a focused run is one race. */
+  PlannedRun chooseShortRun() {
+    return chooseRun(FocusedRun.SHORT_RUN_BITS);
+  }
+
+  private PlannedRun chooseRun(long focusedSeedBits) {
     if (!required.isEmpty()) {
       return required.remove();
     }
 
     if (focusPermitted && random.drawPercent(config.getLong(Option.FOCUSED_PERCENT))) {
       return new PlannedRun(
-          Schedule.createFresh(profileIndex, createSeed() | FocusedRun.SEED_BIT), 0);
+          Schedule.createFresh(profileIndex, createSeed() | FocusedRun.SEED_BIT | focusedSeedBits), 0);
     }
     PlannedRun entry =
         random.drawPercent(config.getLong(Option.GUIDED_PERCENT)) ? pollGuided() : null;

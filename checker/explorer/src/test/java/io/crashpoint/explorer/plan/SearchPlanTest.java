@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,22 @@ class SearchPlanTest {
       plan.addSummary(config, TestResults.createRunner(config, executor).runTask(task, HOST));
     }
     return plan;
+  }
+
+  @Test
+  void campaignStartsWithShortRuns() {
+    CampaignConfig config = ConfigReader.parse("test", "runs: 128\nsearch: {focused_percent: 100}");
+    List<SearchTask> tasks = new SearchPlan().startSearch(config);
+
+    assertThat(countShortRuns(config, tasks.get(0))).isEqualTo(tasks.get(0).runCount());
+    assertThat(countShortRuns(config, tasks.get(1))).isLessThan(tasks.get(1).runCount() / 2);
+  }
+
+  private static long countShortRuns(CampaignConfig config, SearchTask task) {
+    return Stream.generate(new TaskPlanner(config, task)::planNextRun)
+        .limit(task.runCount())
+        .filter(run -> (~run.schedule().seed() & FocusedRun.SHORT_RUN_BITS) == 0)
+        .count();
   }
 
   @Test
