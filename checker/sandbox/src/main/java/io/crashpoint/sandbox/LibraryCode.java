@@ -3,12 +3,12 @@ package io.crashpoint.sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,8 +53,11 @@ public final class LibraryCode {
 
   private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
 
+  private record ClassFile(Path jar, String entryName) {}
+
   private final TargetBundle bundle;
-  private @Nullable Map<String, Method> methodsByName;
+  private final Map<String, Map<String, Method>> methodsByClass = new HashMap<>();
+  private @Nullable Map<String, List<ClassFile>> filesByClass;
 
   LibraryCode(TargetBundle bundle) {
     this.bundle = bundle;
@@ -62,32 +65,53 @@ public final class LibraryCode {
 
   /** Returns an empty method if the library has none with {@code name}. */
   public synchronized Method getMethod(String name) {
-    if (methodsByName == null) {
-      methodsByName = readMethods(bundle.libraryJars());
-    }
-    return methodsByName.getOrDefault(name, Method.ABSENT);
+    return methodsByClass
+        .computeIfAbsent(getClassName(name), this::readMethods)
+        .getOrDefault(name, Method.ABSENT);
+  }
+
+  /** Returns the number of top-level classes. */
+  public synchronized int countClasses() {
+    return getFilesByClass().size();
   }
 
   public static String getClassName(String method) {
     return method.substring(0, method.indexOf('.'));
   }
 
-  private static SortedMap<String, Method> readMethods(List<Path> jars) {
-    SortedMap<String, Method> methods = new TreeMap<>();
-    for (Path jar : jars) {
-      try (ZipFile zipFile = new ZipFile(jar.toFile())) {
-        for (ZipEntry entry : zipFile.stream().filter(TargetBundle::isClassFile).toList()) {
-          ClassNode type = new ClassNode();
-          new ClassReader(zipFile.getInputStream(entry).readAllBytes())
-              .accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
-          String className = getTopLevelName(type.name);
-          for (MethodNode method : type.methods) {
-            String name = LAMBDA_NAME.matcher(method.name).replaceFirst("$1");
-            methods.merge(className + "." + name, readMethod(method), Method::addMethod);
+  private Map<String, List<ClassFile>> getFilesByClass() {
+    if (filesByClass == null) {
+      Map<String, List<ClassFile>> files = new HashMap<>();
+      for (Path jar : bundle.libraryJars()) {
+        try (ZipFile zipFile = new ZipFile(jar.toFile())) {
+          for (ZipEntry entry : zipFile.stream().filter(TargetBundle::isClassFile).toList()) {
+            String name = entry.getName();
+            files
+                .computeIfAbsent(getTopLevelName(name.substring(0, name.lastIndexOf('.'))), key -> new ArrayList<>())
+                .add(new ClassFile(jar, name));
           }
+        } catch (IOException exception) {
+          throw new UncheckedIOException(exception);
         }
+      }
+      filesByClass = files;
+    }
+    return filesByClass;
+  }
+
+  private Map<String, Method> readMethods(String className) {
+    Map<String, Method> methods = new HashMap<>();
+    for (ClassFile file : getFilesByClass().getOrDefault(className, List.of())) {
+      ClassNode type = new ClassNode();
+      try (ZipFile zipFile = new ZipFile(file.jar().toFile())) {
+        new ClassReader(zipFile.getInputStream(zipFile.getEntry(file.entryName())).readAllBytes())
+            .accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
       } catch (IOException exception) {
         throw new UncheckedIOException(exception);
+      }
+      for (MethodNode method : type.methods) {
+        String name = LAMBDA_NAME.matcher(method.name).replaceFirst("$1");
+        methods.merge(className + "." + name, readMethod(method), Method::addMethod);
       }
     }
     return methods;

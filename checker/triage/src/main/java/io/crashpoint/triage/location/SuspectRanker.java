@@ -40,6 +40,9 @@ public final class SuspectRanker {
   private static final int MAX_LOCATION_COUNT = 8;
   private static final int ORDINARY_RUN_COUNT = 24;
 
+  /** With more classes, loading and compiling a library's instrumented copy takes seconds. */
+  private static final int MAX_SMALL_CLASS_COUNT = 200;
+
   private static final double MEAN_SURPRISE_WEIGHT = 3;
   private static final double CALLEE_SURPRISE_WEIGHT = 1.7;
   private static final double VIOLATION_SURPRISE_WEIGHT = 1.8;
@@ -106,6 +109,15 @@ public final class SuspectRanker {
       List<Scenario> otherRuns,
       Set<String> changedMethods,
       BooleanSupplier overdue) {
+    if (finding.cause().isMissingSync()
+        && changedMethods.isEmpty()
+        && target.getLibraryCode().countClasses() > MAX_SMALL_CLASS_COUNT) {
+      // The stack of the unsynced call would outweigh the spectra (journal/real-bugs.md).
+      List<CodeLocation> frames = listActionFrames(target.getLibraryCode(), finding.cause());
+      if (!frames.isEmpty()) {
+        return frames;
+      }
+    }
     Scenario scenario = finding.scenario();
     Spectra spectra =
         new Spectra(target, finding.cause().id(), finding.group().symptomIds(), overdue);
@@ -136,6 +148,19 @@ public final class SuspectRanker {
                 .thenComparing(Map.Entry::getKey))
         .limit(MAX_LOCATION_COUNT)
         .map(entry -> ranker.chooseLine(entry.getKey(), finding.cause()))
+        .toList();
+  }
+
+  /** Returns one frame of each method in the stacks of the actions of {@code cause}. */
+  private static List<CodeLocation> listActionFrames(LibraryCode code, Cause cause) {
+    Map<String, Double> weights = weighFrames(cause, Cause.StackKind.ACTION, CodeLocation::formatTopLevelMethod);
+    Set<String> methods = new HashSet<>();
+    return cause.stacks().stream()
+        .filter(stack -> stack.kind() == Cause.StackKind.ACTION)
+        .flatMap(stack -> stack.frames().stream())
+        .filter(frame -> code.getMethod(frame.formatTopLevelMethod()).hasLogic() && methods.add(frame.formatTopLevelMethod()))
+        .sorted(Comparator.comparingDouble(frame -> -weights.getOrDefault(frame.formatTopLevelMethod(), 0.0)))
+        .limit(MAX_LOCATION_COUNT)
         .toList();
   }
 
