@@ -187,6 +187,18 @@ class AttributionIT {
   }
 
   @Test
+  void failFastShrinksNoMutedFinding() throws IOException {
+    String config =
+        "runs: 1\nsearch: {probes: 200}\nsteps: [{wait: 1s}, {wait: 1s}, {wait: 1s}, {wait: 1s}, {elect: A}, {write: 20}]\n";
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    List<JsonNode> shrunk = runCampaign(config, mutant, "first", 1);
+
+    List<JsonNode> muted = runCampaign(config + formatMutes(shrunk), mutant, "muted", 4, "--fail-fast");
+
+    assertThat(muted.get(0).get("step_count").asInt()).isGreaterThan(shrunk.get(0).get("step_count").asInt());
+  }
+
+  @Test
   void aSymptomIdIsRefusedAsAMuteAndAttributedAfreshAsAFinding() throws IOException {
     Path mutant = Launcher.buildMutant("ack-before-log-sync");
     JsonNode finding = runCampaign(CAMPAIGN, mutant, "first", 1, "--fail-fast").get(0);

@@ -220,6 +220,8 @@ public final class CampaignTaskExecutor implements AutoCloseable {
   }
 
   private ShrunkFinding shrinkGroup(CampaignTask.Shrink task, BooleanSupplier overdue) {
+    // Shrinking the known bugs of a real library would take longer than the search for a new one.
+    boolean keepsExample = inputs.failFast() && inputs.isMuted(task.group().example());
     return ShrunkFinding.shrinkGroup(
         build,
         task.findConfig(build, inputs),
@@ -230,7 +232,7 @@ public final class CampaignTaskExecutor implements AutoCloseable {
             .provenance()
             .formatPortableCommand(inputs.findingsDirectory().resolve(task.group().id() + ".yaml")),
         Instant.ofEpochMilli(inputs.startTimeMillis()),
-        overdue);
+        () -> keepsExample || overdue.getAsBoolean());
   }
 
   private long repeatRun(String seed) {
