@@ -32,6 +32,11 @@ public final class SimulationThreads {
     return THREADS.getCurrentThreadCpuTime() + Sandbox.getCurrent().getDelegatedCpuNanos();
   }
 
+  /** Returns whether a simulated thread needs no platform thread, which makes a switch cheap. */
+  public static boolean hasContinuations() {
+    return Engine.HAS_CONTINUATIONS;
+  }
+
   static long readCpuNanos(Thread thread) {
     return THREADS.getThreadCpuTime(thread.getId());
   }
