@@ -193,9 +193,11 @@ class AttributionIT {
     Path mutant = Launcher.buildMutant("ack-before-log-sync");
     List<JsonNode> shrunk = runCampaign(config, mutant, "first", 1);
 
-    List<JsonNode> muted = runCampaign(config + formatMutes(shrunk), mutant, "muted", 4, "--fail-fast");
+    List<JsonNode> muted =
+        runCampaign(config + formatMutes(shrunk), mutant, "muted", 4, "--fail-fast");
 
-    assertThat(muted.get(0).get("step_count").asInt()).isGreaterThan(shrunk.get(0).get("step_count").asInt());
+    assertThat(muted.get(0).get("step_count").asInt())
+        .isGreaterThan(shrunk.get(0).get("step_count").asInt());
   }
 
   @Test

@@ -87,7 +87,9 @@ public final class LibraryCode {
           for (ZipEntry entry : zipFile.stream().filter(TargetBundle::isClassFile).toList()) {
             String name = entry.getName();
             files
-                .computeIfAbsent(getTopLevelName(name.substring(0, name.lastIndexOf('.'))), key -> new ArrayList<>())
+                .computeIfAbsent(
+                    getTopLevelName(name.substring(0, name.lastIndexOf('.'))),
+                    key -> new ArrayList<>())
                 .add(new ClassFile(jar, name));
           }
         } catch (IOException exception) {

@@ -35,7 +35,11 @@ final class StrategyDriver implements RunListener {
    * fault to its strategy.
    */
   StrategyDriver(
-      SearchStrategy strategy, boolean hasParentRun, RunObserver observer, RunListener recorder, RunSeed seed) {
+      SearchStrategy strategy,
+      boolean hasParentRun,
+      RunObserver observer,
+      RunListener recorder,
+      RunSeed seed) {
     this.recorder = recorder;
     faultPolicy = new RecordingFaultPolicy(this::chooseFault, seed::setChosenFaults);
     this.seed = seed;

@@ -124,7 +124,8 @@ final class ProfileQueue {
 
     if (focusPermitted && random.drawPercent(config.getLong(Option.FOCUSED_PERCENT))) {
       return new PlannedRun(
-          Schedule.createFresh(profileIndex, createSeed() | FocusedRun.SEED_BIT | focusedSeedBits), 0);
+          Schedule.createFresh(profileIndex, createSeed() | FocusedRun.SEED_BIT | focusedSeedBits),
+          0);
     }
     PlannedRun entry =
         random.drawPercent(config.getLong(Option.GUIDED_PERCENT)) ? pollGuided() : null;

@@ -82,7 +82,11 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private boolean secondDiskReplaced;
 
   ExhaustiveStrategy(
-      CampaignConfig config, RunTask task, Scenario scenario, SharedRecoveries sharedRecoveries, Consumer<ProbedCrash> probeListener) {
+      CampaignConfig config,
+      RunTask task,
+      Scenario scenario,
+      SharedRecoveries sharedRecoveries,
+      Consumer<ProbedCrash> probeListener) {
     this.sharedRecoveries = sharedRecoveries;
     this.probeListener = probeListener;
     this.config = config;
@@ -298,7 +302,8 @@ final class ExhaustiveStrategy implements SearchStrategy {
 
   /** Judges the crash by recovery alone, whose violation no run of this script can confirm. */
   private RecoveryAnswer recoverReplacedDisk(CapturedCrashPoint point, FaultEffect effect) {
-    RecoveredState state = new SecondCrashFilter(scenario, sharedRecoveries).findRecoveredState(point, effect);
+    RecoveredState state =
+        new SecondCrashFilter(scenario, sharedRecoveries).findRecoveredState(point, effect);
     if (state == null) {
       // A node with a damaged disk may refuse to start.
       return createProber().probeCrash(point, effect).findingId().isEmpty()

@@ -38,7 +38,9 @@ public interface SearchStrategy {
     return switch (config.getStrategy()) {
       case RECOVERED_STATE ->
           new RecoveredStateStrategy(target, config, task, scenario, state, probeListener);
-      case EXHAUSTIVE -> new ExhaustiveStrategy(config, task, scenario, state.getSharedRecoveries(), probeListener);
+      case EXHAUSTIVE ->
+          new ExhaustiveStrategy(
+              config, task, scenario, state.getSharedRecoveries(), probeListener);
       case RANDOM -> RANDOM;
     };
   }

@@ -37,8 +37,7 @@ final class SecondCrashFilter {
   private final Scenario scenario;
   private final SharedRecoveries sharedRecoveries;
 
-  private final Map<CrashKey.Disk, Recovery> outcomesByDisk =
-      new HashMap<>();
+  private final Map<CrashKey.Disk, Recovery> outcomesByDisk = new HashMap<>();
 
   private final Set<CrashKey> crashes = new HashSet<>();
   private final Set<Outcome> testedOutcomes = new HashSet<>();
@@ -110,7 +109,13 @@ final class SecondCrashFilter {
     return outcomesByDisk
         .computeIfAbsent(
             new CrashKey.Disk(effect.kind(), image.getFingerprint()),
-            disk -> sharedRecoveries.findRecovery(point.nextSetup(), point.address().node(), effect.kind(), image, () -> recoverImage(point, effect, image)))
+            disk ->
+                sharedRecoveries.findRecovery(
+                    point.nextSetup(),
+                    point.address().node(),
+                    effect.kind(),
+                    image,
+                    () -> recoverImage(point, effect, image)))
         .findOutcome(point.workload());
   }
 
@@ -127,8 +132,7 @@ final class SecondCrashFilter {
         /* capturePoints= */ true);
   }
 
-  private Recovery recoverImage(
-      CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
+  private Recovery recoverImage(CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
     recoveryCount++;
     IsolatedNode.Recovery recovery = probeRecovery(point, effect, image);
     RecoveredState state = recovery.state();
@@ -138,9 +142,7 @@ final class SecondCrashFilter {
     DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
     Outcome outcome =
         Outcome.create(
-            state,
-            finalDisk.listFiles(),
-            finalDisk.createImage(DiskModel.LINUX, Loss.NONE));
+            state, finalDisk.listFiles(), finalDisk.createImage(DiskModel.LINUX, Loss.NONE));
     WorkloadTrace workload = recovery.workload();
     return obligation ->
         workload.findProblem(obligation) == null ? Optional.of(outcome) : Optional.empty();

@@ -20,10 +20,10 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.attribution.RunRecording;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.Prober;
 import io.crashpoint.triage.probe.RunPosition;
-import io.crashpoint.triage.attribution.RunRecording;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,7 +78,9 @@ class ViolationReviewTest {
         points.stream()
             .map(point -> new UnconfirmedViolation(symptomId, point, kill, null))
             .toList();
-    ViolationReview review = new ViolationReview(target, factory, schedule, outcome, new RunRecording(target), List.of());
+    ViolationReview review =
+        new ViolationReview(
+            target, factory, schedule, outcome, new RunRecording(target), List.of());
 
     List<Schedule> startedSchedules = new ArrayList<>();
     review.confirmViolations(
@@ -110,7 +112,9 @@ class ViolationReviewTest {
               }
             });
     FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
-    ViolationReview review = new ViolationReview(CORRECT, factory, schedule, outcome, new RunRecording(CORRECT), List.of());
+    ViolationReview review =
+        new ViolationReview(
+            CORRECT, factory, schedule, outcome, new RunRecording(CORRECT), List.of());
 
     review.confirmViolations(
         List.of(new UnconfirmedViolation(symptomId, points.get(points.size() / 2), kill, null)),

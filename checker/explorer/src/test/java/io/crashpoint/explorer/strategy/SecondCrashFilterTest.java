@@ -131,7 +131,9 @@ class SecondCrashFilterTest {
     runScenario(point -> {});
     SecondCrashFilter filter = new SecondCrashFilter(scenario, shared);
 
-    assertThat(filter.findRecoveredState(replaceDisk(0, "first"), KILL)).isNotNull().isEqualTo(expected);
+    assertThat(filter.findRecoveredState(replaceDisk(0, "first"), KILL))
+        .isNotNull()
+        .isEqualTo(expected);
     assertThat(filter.getRecoveryCount()).isZero();
     filter.findRecoveredState(replaceDisk(0, "second"), KILL);
     assertThat(filter.getRecoveryCount()).isOne();

@@ -78,14 +78,16 @@ final class Deadlocks {
   /**
    * Returns whether {@code owner} has ended or is an idle worker; if so, the stacks are captured.
    */
-  private boolean isLockAbandoned(ScheduledThread owner, ScheduledThread waiter, Map<ScheduledThread, Boolean> idleByOwner) {
+  private boolean isLockAbandoned(
+      ScheduledThread owner, ScheduledThread waiter, Map<ScheduledThread, Boolean> idleByOwner) {
     if (owner.isStartedByLibrary && owner.body == null) {
       // A synchronizer of the library may allow another thread to release it.
       return waiter.blocker != null
           && !Sandbox.isTargetClass(waiter.blocker.getClass())
           && scheduler.captureStacks(List.of(waiter));
     }
-    return idleByOwner.computeIfAbsent(owner, this::isIdleWorker) && scheduler.captureStacks(List.of(waiter));
+    return idleByOwner.computeIfAbsent(owner, this::isIdleWorker)
+        && scheduler.captureStacks(List.of(waiter));
   }
 
   private boolean isIdleWorker(ScheduledThread owner) {

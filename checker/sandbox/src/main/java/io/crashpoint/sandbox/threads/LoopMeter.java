@@ -99,7 +99,10 @@ final class LoopMeter {
   }
 
   private boolean isSliceExhausted() {
-    boolean isWaiting = hasPolled && suspendedMicros > LASTING_WAIT_MICROS && (trial == null || trial.getStatus() != LoopTrial.Status.RUNNING);
+    boolean isWaiting =
+        hasPolled
+            && suspendedMicros > LASTING_WAIT_MICROS
+            && (trial == null || trial.getStatus() != LoopTrial.Status.RUNNING);
     return sliceCost > (isWaiting ? COST_PER_WAITING_SLICE : COST_PER_SLICE) && !mayContinue();
   }
 

@@ -45,7 +45,8 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
   /** Returns whether {@code masks} end at {@code address}. It is called for each storage call. */
   public static boolean isUnmaskedAt(List<Mask> masks, CallAddress address) {
     for (int index = 0; index < masks.size(); index++) {
-      if (masks.get(index).kind == Kind.UNMASK_NODE && masks.get(index).equals(createUnmasking(address))) {
+      if (masks.get(index).kind == Kind.UNMASK_NODE
+          && masks.get(index).equals(createUnmasking(address))) {
         return true;
       }
     }

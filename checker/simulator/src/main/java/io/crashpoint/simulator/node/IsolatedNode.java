@@ -169,18 +169,34 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       FileRoles roles,
       NodeTime startTime,
       boolean capturePoints) {
-    return probeRecovery(RunContext.create(target, scenario, new PagePool(0)), node, image, roles, startTime, capturePoints);
+    return probeRecovery(
+        RunContext.create(target, scenario, new PagePool(0)),
+        node,
+        image,
+        roles,
+        startTime,
+        capturePoints);
   }
 
   /** Reports a hang or a stall after a tenth of its usual time, which is no verdict. */
   public static Recovery probeWithShortTimeouts(
-      LoadedTarget target, Scenario scenario, int node, DiskImage image, FileRoles roles, NodeTime startTime) {
+      LoadedTarget target,
+      Scenario scenario,
+      int node,
+      DiskImage image,
+      FileRoles roles,
+      NodeTime startTime) {
     RunContext context = RunContext.create(target, scenario, new PagePool(0)).withShortTimeouts();
     return probeRecovery(context, node, image, roles, startTime, /* capturePoints= */ false);
   }
 
   private static Recovery probeRecovery(
-      RunContext context, int node, DiskImage image, FileRoles roles, NodeTime startTime, boolean capturePoints) {
+      RunContext context,
+      int node,
+      DiskImage image,
+      FileRoles roles,
+      NodeTime startTime,
+      boolean capturePoints) {
     context.queue().advanceTime(startTime.virtualMicros());
     IsolatedNode probe =
         new IsolatedNode(context, node, startTime.incarnationNumber(), image, roles);

@@ -63,7 +63,8 @@ final class LoopBudget {
     boolean fillsHeap =
         diskBytes - initialDiskBytes > MAX_GROWTH_BYTES + 2 * dataBytes
             || eventCount > MAX_EVENT_COUNT + dataBytes / ENTRY_OVERHEAD_BYTES;
-    if (trial == null && (fillsHeap || grantCount == GRANTS_BEFORE_TRIAL || context.shortTimeouts())) {
+    if (trial == null
+        && (fillsHeap || grantCount == GRANTS_BEFORE_TRIAL || context.shortTimeouts())) {
       long budget =
           context.getSetting(EnvironmentSettings.LOOP_BUDGET)
               + COST_PER_BYTE * (dataBytes + diskBytes);

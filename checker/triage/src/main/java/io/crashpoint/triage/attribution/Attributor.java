@@ -13,7 +13,6 @@ import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.ReplayMismatchException;
 import io.crashpoint.triage.probe.BoundedReplay;
@@ -76,13 +75,18 @@ public final class Attributor {
     errorTrials = new ErrorTrials(target, scenario, history, symptom);
   }
 
-  private static Symptom createSymptom(Violation violation, ViolationContext context, RunOutcome outcome) {
-    return new Symptom(violation, context.endsAt(outcome.violation()) ? outcome.failureSite() : context.getFailureSite());
+  private static Symptom createSymptom(
+      Violation violation, ViolationContext context, RunOutcome outcome) {
+    return new Symptom(
+        violation,
+        context.endsAt(outcome.violation()) ? outcome.failureSite() : context.getFailureSite());
   }
 
   /** Replays {@code scenario}, and records the node of {@code violation} up to that event. */
   private static Attributor replayRun(LoadedTarget target, Scenario scenario, Violation violation) {
-    NodeHistory history = new NodeHistory(target, scenario, violation.node(), new ViolationContext(target, violation));
+    NodeHistory history =
+        new NodeHistory(
+            target, scenario, violation.node(), new ViolationContext(target, violation));
     return new Attributor(
         target, scenario, violation, history, Simulation.runScenario(target, scenario, history));
   }
@@ -115,8 +119,12 @@ public final class Attributor {
               outcome.statistics().getEventCount() - 1));
     }
     ViolationContext context = recording == null ? null : recording.findContext(violation);
-    if (context != null && !context.isViolatedInRecovery() && !violation.cause().equals("stalled")) {
-      return List.of(CauseBuilder.createProtocolCause(context, createSymptom(violation, context, outcome), List.of()));
+    if (context != null
+        && !context.isViolatedInRecovery()
+        && !violation.cause().equals("stalled")) {
+      return List.of(
+          CauseBuilder.createProtocolCause(
+              context, createSymptom(violation, context, outcome), List.of()));
     }
     NodeHistory recorded = recording == null ? null : recording.findHistory(violation);
     Attributor attributor =
@@ -155,7 +163,8 @@ public final class Attributor {
     RunRecording recording = new RunRecording(target);
     RunOutcome outcome = Simulation.runScenario(target, scenario, recording.getListener());
     return outcome.violation() != null
-        && findCauses(target, scenario, outcome, recording).stream().anyMatch(cause -> cause.id().equals(findingId));
+        && findCauses(target, scenario, outcome, recording).stream()
+            .anyMatch(cause -> cause.id().equals(findingId));
   }
 
   private List<Cause> explainViolation() {

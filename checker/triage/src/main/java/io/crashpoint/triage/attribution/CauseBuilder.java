@@ -183,7 +183,8 @@ final class CauseBuilder {
   }
 
   /** No change of a crash removes the observed symptom. */
-  static Cause createProtocolCause(ViolationContext context, Symptom observed, Collection<Mask> masks) {
+  static Cause createProtocolCause(
+      ViolationContext context, Symptom observed, Collection<Mask> masks) {
     List<Cause.Stack> stacks = new ArrayList<>();
     List<CodeLocation> failureFrames = context.listFailureFrames();
     NodeAction offender = context.getOffendingAction();
@@ -194,12 +195,7 @@ final class CauseBuilder {
     String signature = observed.formatKey();
     String summary = "The node breaks " + rule + "; no repair was found.";
     if (!failureFrames.isEmpty()) {
-      summary =
-          "An exception in "
-              + failureFrames.get(0).formatMethod()
-              + " breaks "
-              + rule
-              + ".";
+      summary = "An exception in " + failureFrames.get(0).formatMethod() + " breaks " + rule + ".";
     } else if (offender != null
         && offender.findSite().isPresent()
         && observed.failureSite().isEmpty()) {
@@ -212,7 +208,13 @@ final class CauseBuilder {
       stacks.add(change.createStack("last change of its history", Cause.StackKind.ACTION));
     }
     addException(context, Cause.StackKind.ACTION, stacks);
-    return new Cause(sanitizeSignature(signature), formatTitle(observed, signature), summary, "", List.copyOf(masks), List.copyOf(stacks));
+    return new Cause(
+        sanitizeSignature(signature),
+        formatTitle(observed, signature),
+        summary,
+        "",
+        List.copyOf(masks),
+        List.copyOf(stacks));
   }
 
   /** {@code frames} are those of the exception or the wait behind {@code stall}, if any. */
@@ -270,12 +272,16 @@ final class CauseBuilder {
   }
 
   private Cause finishCause(String signature, String title, String summary, String repair) {
-    addException(history.getContext(), repair.isEmpty() ? Cause.StackKind.ACTION : Cause.StackKind.DETECTION, stacks);
+    addException(
+        history.getContext(),
+        repair.isEmpty() ? Cause.StackKind.ACTION : Cause.StackKind.DETECTION,
+        stacks);
     return new Cause(
         sanitizeSignature(signature), title, summary, repair, masks, List.copyOf(stacks));
   }
 
-  private static void addException(ViolationContext context, Cause.StackKind kind, List<Cause.Stack> stacks) {
+  private static void addException(
+      ViolationContext context, Cause.StackKind kind, List<Cause.Stack> stacks) {
     List<CodeLocation> frames = context.listFailureFrames();
     if (!frames.isEmpty()) {
       stacks.add(new Cause.Stack("exception", kind, context.getEventCount() - 1, frames));

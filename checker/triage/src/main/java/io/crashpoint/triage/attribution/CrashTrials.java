@@ -92,8 +92,7 @@ final class CrashTrials {
     // Many checkpoints and losses give the same disk, and differ only in their obligation.
     IsolatedNode.Recovery recovery =
         recoveriesByFingerprint.computeIfAbsent(
-            image.getFingerprint(),
-            fingerprint -> recoverImage(obligation.node, image));
+            image.getFingerprint(), fingerprint -> recoverImage(obligation.node, image));
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       return failure.faultInjected()
@@ -111,12 +110,21 @@ final class CrashTrials {
   private IsolatedNode.Recovery recoverImage(int node, DiskImage image) {
     NodeTime startTime = history.getLastCallTime().addDowntime(KILL);
     if (original.isHang()) {
-      IsolatedNode.Recovery recovery = IsolatedNode.probeWithShortTimeouts(target, history.adaptToCluster(scenario), node, image, roles, startTime);
+      IsolatedNode.Recovery recovery =
+          IsolatedNode.probeWithShortTimeouts(
+              target, history.adaptToCluster(scenario), node, image, roles, startTime);
       if (recovery.state() != null || recovery.failureSite().equals(original.failureSite())) {
         return recovery;
       }
     }
-    return IsolatedNode.probeRecovery(target, history.adaptToCluster(scenario), node, image, roles, startTime, /* capturePoints= */ false);
+    return IsolatedNode.probeRecovery(
+        target,
+        history.adaptToCluster(scenario),
+        node,
+        image,
+        roles,
+        startTime,
+        /* capturePoints= */ false);
   }
 
   boolean isUndecided(Checkpoint checkpoint) {

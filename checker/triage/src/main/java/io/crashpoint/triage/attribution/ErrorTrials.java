@@ -157,8 +157,13 @@ final class ErrorTrials {
 
   /** Records {@code node} up to the event of {@code end}, or for null up to any violation. */
   private boolean hasWindow(
-      Scenario replayed, int node, @Nullable Violation end, Window window, Predicate<Checkpoint> isEligible) {
-    NodeHistory control = new NodeHistory(target, replayed, node, new ViolationContext(target, end));
+      Scenario replayed,
+      int node,
+      @Nullable Violation end,
+      Window window,
+      Predicate<Checkpoint> isEligible) {
+    NodeHistory control =
+        new NodeHistory(target, replayed, node, new ViolationContext(target, end));
     replayWork += Simulation.runScenario(target, replayed, control).statistics().getWork();
     return hasWindow(replayed, control, window, isEligible);
   }

@@ -153,13 +153,19 @@ public final class SuspectRanker {
 
   /** Returns one frame of each method in the stacks of the actions of {@code cause}. */
   private static List<CodeLocation> listActionFrames(LibraryCode code, Cause cause) {
-    Map<String, Double> weights = weighFrames(cause, Cause.StackKind.ACTION, CodeLocation::formatTopLevelMethod);
+    Map<String, Double> weights =
+        weighFrames(cause, Cause.StackKind.ACTION, CodeLocation::formatTopLevelMethod);
     Set<String> methods = new HashSet<>();
     return cause.stacks().stream()
         .filter(stack -> stack.kind() == Cause.StackKind.ACTION)
         .flatMap(stack -> stack.frames().stream())
-        .filter(frame -> code.getMethod(frame.formatTopLevelMethod()).hasLogic() && methods.add(frame.formatTopLevelMethod()))
-        .sorted(Comparator.comparingDouble(frame -> -weights.getOrDefault(frame.formatTopLevelMethod(), 0.0)))
+        .filter(
+            frame ->
+                code.getMethod(frame.formatTopLevelMethod()).hasLogic()
+                    && methods.add(frame.formatTopLevelMethod()))
+        .sorted(
+            Comparator.comparingDouble(
+                frame -> -weights.getOrDefault(frame.formatTopLevelMethod(), 0.0)))
         .limit(MAX_LOCATION_COUNT)
         .toList();
   }

@@ -341,7 +341,9 @@ class AttributorTest {
     RunRecording recording = new RunRecording(target);
     RunOutcome outcome = Simulation.runScenario(target, scenario, recording.getListener());
     // A replay on the correct library would be refused.
-    assertThat(Attributor.findCauses(raft, scenario, outcome, recording)).map(Cause::signature).containsExactly(cause.signature());
+    assertThat(Attributor.findCauses(raft, scenario, outcome, recording))
+        .map(Cause::signature)
+        .containsExactly(cause.signature());
   }
 
   @Test
@@ -398,7 +400,9 @@ class AttributorTest {
     assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.VIOLATION);
     List<Cause> causes = Attributor.findCauses(target, scenario, outcome);
     assertThat(causes).hasSize(1);
-    assertThat(Attributor.findCauses(target, scenario, outcome, recording)).map(Cause::signature).containsExactly(causes.get(0).signature());
+    assertThat(Attributor.findCauses(target, scenario, outcome, recording))
+        .map(Cause::signature)
+        .containsExactly(causes.get(0).signature());
     return causes.get(0);
   }
 
