@@ -1,5 +1,10 @@
 package io.crashpoint.triage.shrink;
 
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.simulator.node.ThreadSwitch;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.Objects;
 import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
@@ -18,8 +23,8 @@ import java.util.TreeMap;
  * down to a storage call are replaced with step-relative faults, which survive edits better.
  */
 final class Candidate {
-  /** The {@link Reduction.KeptStep#level} by step index. */
-  final SortedMap<Integer, Integer> stepLevels = new TreeMap<>();
+  /** By their index before any reduction. */
+  final SortedMap<Integer, Reduction.KeptStep> keptSteps = new TreeMap<>();
 
   /** By the index in {@link Trial#faults}. */
   final SortedMap<Integer, StepRelativeFault> faults = new TreeMap<>();
@@ -27,9 +32,12 @@ final class Candidate {
   final List<Mask> masks;
   final Set<Setting<?>> simplifiedSettings;
   final Set<Integer> simplifiedLibrary;
-  Set<Integer> keptSwitches;
 
+  private final Trial trial;
   private final Schedule base;
+
+  /** The ids of the remaining switches; null leaves the filter of {@link #trial}. */
+  private @Nullable Set<Integer> keptSwitches;
 
   Candidate(Trial trial) {
     base = trial.schedule();
@@ -38,7 +46,7 @@ final class Candidate {
     masks = new ArrayList<>(base.masks());
     simplifiedSettings = new HashSet<>(reduction.simplifiedSettings());
     simplifiedLibrary = new HashSet<>(reduction.simplifiedLibrary());
-    keptSwitches = reduction.keptSwitches();
+    this.trial = trial;
     List<Step> steps = trial.scenario().steps();
     // The faults of a leaking cycle stay steps, because each repetition would need its own
     // addresses.
@@ -50,7 +58,7 @@ final class Candidate {
         index++) {
       if (keepsArmedSteps || !steps.get(index).isArmedFault()) {
         Reduction.KeptStep step = reduction.keptSteps().get(index);
-        stepLevels.put(step.index(), step.level());
+        keptSteps.put(step.index(), step);
       }
     }
     if (!keepsArmedSteps) {
@@ -58,13 +66,45 @@ final class Candidate {
     }
   }
 
+  /** Removes the faults of the steps from {@code firstIndex} through {@code lastIndex}. */
+  void removeFaults(int firstIndex, int lastIndex) {
+    Trial.LastCrash crash = trial.lastCrash();
+    faults
+        .values()
+        .removeIf(
+            fault ->
+                fault.step() >= firstIndex
+                    && fault.step() <= lastIndex
+                    && (crash == null || !fault.equals(crash.fault())));
+  }
+
+  /** Replaces the drawn switches with a list of those of the trial, without {@code switches}. */
+  void removeSwitches(List<ThreadSwitch> switches) {
+    if (keptSwitches == null) {
+      keptSwitches =
+          trial.outcome().statistics().getThreadSwitches().stream()
+              .map(ThreadSwitch::id)
+              .collect(Collectors.toCollection(HashSet::new));
+    }
+    for (ThreadSwitch removed : switches) {
+      keptSwitches.remove(removed.id());
+    }
+    // An empty list would keep all switches.
+    if (keptSwitches.isEmpty()) {
+      simplifiedSettings.add(EnvironmentSettings.PREEMPTION);
+    }
+  }
+
   /** Returns the schedule without {@link #faults}. */
   Schedule createSchedule() {
-    List<Reduction.KeptStep> steps = new ArrayList<>();
-    stepLevels.forEach((index, level) -> steps.add(new Reduction.KeptStep(index, level)));
+    List<Reduction.KeptStep> steps = List.copyOf(keptSteps.values());
+    Set<Integer> switchIds =
+        simplifiedSettings.contains(EnvironmentSettings.PREEMPTION)
+            ? Set.of()
+            : Objects.requireNonNullElse(keptSwitches, trial.getReduction().keptSwitches());
     Reduction reduction =
         new Reduction(
-            Set.copyOf(simplifiedSettings), Set.copyOf(simplifiedLibrary), steps, keptSwitches);
+            Set.copyOf(simplifiedSettings), Set.copyOf(simplifiedLibrary), steps, switchIds);
     return new Schedule(
         base.profileIndex(),
         base.seed(),

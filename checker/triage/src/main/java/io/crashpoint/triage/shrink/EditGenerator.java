@@ -47,9 +47,6 @@ final class EditGenerator {
 
   private static final int KILL_LEVEL = 3;
 
-  /** Bounds the length of a seed. */
-  private static final int MAX_KEPT_SWITCH_COUNT = 256;
-
   /** Steps name nodes, so the cluster keeps its size; timing stays as configured. */
   private static final List<Setting<?>> FIXED_SETTINGS =
       List.of(
@@ -96,43 +93,11 @@ final class EditGenerator {
     return generator.edits;
   }
 
-  /** Returns an edit that removes each group of thread switches with equal {@code idFunction}. */
-  static List<Edit> listSwitchEdits(Trial trial, Function<ThreadSwitch, Integer> idFunction) {
-    List<Integer> ids =
-        trial.outcome().statistics().getThreadSwitches().stream()
-            .map(idFunction)
-            .distinct()
-            .toList();
-    if (ids.size() < 2 || ids.size() > MAX_KEPT_SWITCH_COUNT) {
-      return List.of();
-    }
-    return ids.stream()
-        .map(
-            id ->
-                new Edit(
-                    id,
-                    DETAIL_VALUE,
-                    Math.min(MAX_RISK, 1.5 / ids.size()),
-                    candidate -> {
-                      Set<Integer> kept =
-                          new HashSet<>(
-                              candidate.keptSwitches.equals(trial.getReduction().keptSwitches())
-                                  ? ids
-                                  : candidate.keptSwitches);
-                      // An empty set would keep all switches.
-                      if (kept.size() > 1) {
-                        kept.remove(id);
-                      }
-                      candidate.keptSwitches = kept;
-                    }))
-        .toList();
-  }
-
   private void addStepEdits() {
     List<Reduction.KeptStep> keptSteps = trial.getReduction().keptSteps();
     int[] positions =
         IntStream.range(0, keptSteps.size())
-            .filter(position -> unedited.stepLevels.containsKey(keptSteps.get(position).index()))
+            .filter(position -> unedited.keptSteps.containsKey(keptSteps.get(position).index()))
             .toArray();
     double totalWeight = Arrays.stream(positions).mapToDouble(this::weighStep).sum();
     for (int position : positions) {
@@ -143,7 +108,7 @@ final class EditGenerator {
           index,
           1,
           Math.min(MAX_RISK, EXPECTED_STEP_COUNT * weighStep(position) / totalWeight),
-          candidate -> candidate.stepLevels.remove(index));
+          candidate -> candidate.keptSteps.remove(index));
       int level = keptSteps.get(position).level();
       int maxLevel = step instanceof Step.Crash ? KILL_LEVEL : level;
       if (step instanceof Step.Counted counted) {
@@ -163,8 +128,8 @@ final class EditGenerator {
               DETAIL_VALUE,
               LEVEL_RISK,
               candidate ->
-                  candidate.stepLevels.computeIfPresent(
-                      index, (unused, current) -> Math.max(current, higherLevel)));
+                  candidate.keptSteps.computeIfPresent(
+                      index, (unused, current) -> current.withLevel(Math.max(current.level(), higherLevel))));
         }
         previous = simplified;
       }

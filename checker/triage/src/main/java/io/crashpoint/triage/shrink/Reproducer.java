@@ -273,6 +273,7 @@ final class Reproducer {
         run.getFaultCount(),
         movable ? crash : null,
         run.getStepIndex(),
+        run.getLeadersByStep(),
         trialWork);
   }
 

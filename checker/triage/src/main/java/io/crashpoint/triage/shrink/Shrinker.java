@@ -124,10 +124,12 @@ public final class Shrinker {
     unchargedWork = reproducer.getWork();
     workBudget = Math.max(MAX_WORK, MIN_TRIAL_COUNT * state.getBest().work());
     do {
-      applyEdits(trial -> EditGenerator.listEdits(trial, libraryChoices));
+      applyEdits(EpisodeEdits::listEdits, true, unchargedWork, workBudget / 2, 8);
+      applyEdits(trial -> EditGenerator.listEdits(trial, libraryChoices), false, unchargedWork, workBudget, 999);
       simplifyFaults();
-      applyEdits(trial -> EditGenerator.listSwitchEdits(trial, ThreadSwitch::methodId));
-      applyEdits(trial -> EditGenerator.listSwitchEdits(trial, ThreadSwitch::id));
+      long startWork = reproducer.getWork();
+      applyEdits(trial -> SwitchEdits.listEdits(trial, ThreadSwitch::methodId), false, startWork, (long) 1e7, 12);
+      applyEdits(trial -> SwitchEdits.listEdits(trial, ThreadSwitch::id), false, startWork, (long) 1e7, 999);
       if (!isNormalized(state.getBest())) {
         tryEdit(candidate -> {});
       }
@@ -139,16 +141,17 @@ public final class Shrinker {
    * reached.
    */
   private static boolean isNormalized(Trial trial) {
-    return new Candidate(trial).stepLevels.size() == trial.getReduction().keptSteps().size()
+    return new Candidate(trial).keptSteps.size() == trial.getReduction().keptSteps().size()
         && trial.outcome().unreachedFaultCount() == 0
         && trial.schedule().faults().stream()
             .noneMatch(fault -> fault.address().role().startsWith("#"));
   }
 
-  private void applyEdits(Function<Trial, List<Edit>> generator) {
+  private void applyEdits(Function<Trial, List<Edit>> generator, boolean steers, long startWork, long maxWork, int maxFailureCount) {
+    int failureCount = 0;
     EditPlanner planner = new EditPlanner();
     long successWork = reproducer.getWork();
-    while (hasBudget(unchargedWork, workBudget) && hasBudget(successWork, computeMaxFailedWork())) {
+    while (failureCount < maxFailureCount && hasBudget(startWork, maxWork) && hasBudget(successWork, computeMaxFailedWork())) {
       if (state.isVerificationDue() && !state.verifyBest()) {
         planner = new EditPlanner();
         successWork = reproducer.getWork();
@@ -158,12 +161,17 @@ public final class Shrinker {
         return;
       }
       Candidate candidate = new Candidate(state.getBest());
-      int stepCount = candidate.stepLevels.size();
+      int stepCount = candidate.keptSteps.size();
       plan.edits().forEach(edit -> edit.action().accept(candidate));
+      if (steers) {
+        EpisodeEdits.restoreLeaders(state.getBest(), candidate);
+      }
       if (!planner.hasFailed(plan) && state.tryCandidate(candidate)) {
+        failureCount = 0;
         planner.recordSuccess();
         successWork = reproducer.getWork();
       } else {
+        failureCount++;
         planner.recordFailure(plan, stepCount);
       }
     }
