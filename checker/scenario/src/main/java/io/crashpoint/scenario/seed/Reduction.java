@@ -1,6 +1,5 @@
 package io.crashpoint.scenario.seed;
 
-import io.crashpoint.trace.NodeSet;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
@@ -33,22 +32,10 @@ public record Reduction(
   /**
    * The step at {@code index}. Each {@code level} halves its count. For a crash, level 1 spares its
    * peers, level 2 loses all unsynced data, and level 3 only kills the process.
-   *
-   * @param electedNode unless it is {@link NodeSet#NO_NODE}, its election replaces the step
    */
-  public record KeptStep(int index, int level, int electedNode) {
-    public KeptStep(int index, int level) {
-      this(index, level, NodeSet.NO_NODE);
-    }
-
-    public KeptStep withLevel(int otherLevel) {
-      return new KeptStep(index, otherLevel, electedNode);
-    }
-
+  public record KeptStep(int index, int level) {
     public Step simplifyStep(Step step) {
-      if (electedNode != NodeSet.NO_NODE) {
-        return new Step.Elect(Nodes.createSingleton(electedNode));
-      } else if (level == 0) {
+      if (level == 0) {
         return step;
       }
       if (step instanceof Step.Counted counted) {

@@ -1,6 +1,5 @@
 package io.crashpoint.scenario.seed;
 
-import io.crashpoint.trace.NodeSet;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
@@ -99,7 +98,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
       writeFields(output, reduction.keptSteps().size());
       reduction
           .keptSteps()
-          .forEach(step -> writeKeptStep(output, step));
+          .forEach(step -> writeFields(output, (long) step.index() * LEVEL_COUNT + step.level()));
       if (!reduction.keptSwitches().isEmpty()) {
         writeIndexes(output, reduction.keptSwitches().stream());
       }
@@ -203,22 +202,9 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
             Nodes.decode(readLong(input))));
   }
 
-  /** The lowest bit says whether an elected node follows. */
-  private static void writeKeptStep(ByteArrayOutputStream output, Reduction.KeptStep step) {
-    long field = ((long) step.index() * LEVEL_COUNT + step.level()) * 2;
-    if (step.electedNode() == NodeSet.NO_NODE) {
-      writeFields(output, field);
-    } else {
-      writeFields(output, field + 1, step.electedNode());
-    }
-  }
-
   private static Reduction.KeptStep readKeptStep(ByteBuffer input) {
     int field = readInt(input);
-    return new Reduction.KeptStep(
-        field / 2 / LEVEL_COUNT,
-        field / 2 % LEVEL_COUNT,
-        field % 2 == 0 ? NodeSet.NO_NODE : readInt(input));
+    return new Reduction.KeptStep(field / LEVEL_COUNT, field % LEVEL_COUNT);
   }
 
   private static <T> List<T> readList(ByteBuffer input, Supplier<T> reader) {

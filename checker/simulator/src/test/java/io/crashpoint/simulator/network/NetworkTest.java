@@ -143,6 +143,39 @@ class NetworkTest {
     return !senders.isEmpty();
   }
 
+  @Test
+  void additionalMessageOfAnotherKindChangesNoLoss() {
+    String yaml = "network: {loss_percent: 30}\nsteps: [settle]";
+    createNetwork(yaml);
+    network.createMessageId();
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+    List<Long> expectedIds = takeDeliveredIds();
+
+    createNetwork(yaml);
+    sendPackets(1, Message.Kind.HEARTBEAT, 0);
+    takeDeliveredIds();
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+
+    assertThat(takeDeliveredIds()).isEqualTo(expectedIds).hasSizeLessThan(100);
+  }
+
+  @Test
+  void removalOfAnEarlierStepChangesNoLoss() {
+    createNetwork("network: {loss_percent: 30}\nsteps: [{write: 5}, {write: 3}]");
+    context.startedSteps().setCount(1);
+    sendPackets(5, Message.Kind.APPEND_REQUEST, 0);
+    takeDeliveredIds();
+    context.startedSteps().setCount(2);
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+    List<Long> expectedIds = takeDeliveredIds().stream().map(id -> id - 5).toList();
+
+    createNetwork("network: {loss_percent: 30}\nsteps: [{write: 3}]");
+    context.startedSteps().setCount(1);
+    sendPackets(100, Message.Kind.APPEND_REQUEST, 0);
+
+    assertThat(takeDeliveredIds()).isEqualTo(expectedIds).hasSizeLessThan(100);
+  }
+
   private void createNetwork(String yaml) {
     context = FakeRuns.createContext(yaml);
     network = new Network(context, new ProgressTracker(2), packet -> deliveredIds.add(packet.id()));

@@ -23,8 +23,8 @@ import java.util.TreeMap;
  * down to a storage call are replaced with step-relative faults, which survive edits better.
  */
 final class Candidate {
-  /** By their index before any reduction. */
-  final SortedMap<Integer, Reduction.KeptStep> keptSteps = new TreeMap<>();
+  /** The {@link Reduction.KeptStep#level} by step index. */
+  final SortedMap<Integer, Integer> stepLevels = new TreeMap<>();
 
   /** By the index in {@link Trial#faults}. */
   final SortedMap<Integer, StepRelativeFault> faults = new TreeMap<>();
@@ -58,24 +58,12 @@ final class Candidate {
         index++) {
       if (keepsArmedSteps || !steps.get(index).isArmedFault()) {
         Reduction.KeptStep step = reduction.keptSteps().get(index);
-        keptSteps.put(step.index(), step);
+        stepLevels.put(step.index(), step.level());
       }
     }
     if (!keepsArmedSteps) {
       trial.faults().forEach(fault -> faults.put(faults.size(), fault));
     }
-  }
-
-  /** Removes the faults of the steps from {@code firstIndex} through {@code lastIndex}. */
-  void removeFaults(int firstIndex, int lastIndex) {
-    Trial.LastCrash crash = trial.lastCrash();
-    faults
-        .values()
-        .removeIf(
-            fault ->
-                fault.step() >= firstIndex
-                    && fault.step() <= lastIndex
-                    && (crash == null || !fault.equals(crash.fault())));
   }
 
   /** Replaces the drawn switches with a list of those of the trial, without {@code switches}. */
@@ -97,7 +85,8 @@ final class Candidate {
 
   /** Returns the schedule without {@link #faults}. */
   Schedule createSchedule() {
-    List<Reduction.KeptStep> steps = List.copyOf(keptSteps.values());
+    List<Reduction.KeptStep> steps = new ArrayList<>();
+    stepLevels.forEach((index, level) -> steps.add(new Reduction.KeptStep(index, level)));
     Set<Integer> switchIds =
         simplifiedSettings.contains(EnvironmentSettings.PREEMPTION)
             ? Set.of()

@@ -97,7 +97,7 @@ final class EditGenerator {
     List<Reduction.KeptStep> keptSteps = trial.getReduction().keptSteps();
     int[] positions =
         IntStream.range(0, keptSteps.size())
-            .filter(position -> unedited.keptSteps.containsKey(keptSteps.get(position).index()))
+            .filter(position -> unedited.stepLevels.containsKey(keptSteps.get(position).index()))
             .toArray();
     double totalWeight = Arrays.stream(positions).mapToDouble(this::weighStep).sum();
     for (int position : positions) {
@@ -108,7 +108,7 @@ final class EditGenerator {
           index,
           1,
           Math.min(MAX_RISK, EXPECTED_STEP_COUNT * weighStep(position) / totalWeight),
-          candidate -> candidate.keptSteps.remove(index));
+          candidate -> candidate.stepLevels.remove(index));
       int level = keptSteps.get(position).level();
       int maxLevel = step instanceof Step.Crash ? KILL_LEVEL : level;
       if (step instanceof Step.Counted counted) {
@@ -128,8 +128,8 @@ final class EditGenerator {
               DETAIL_VALUE,
               LEVEL_RISK,
               candidate ->
-                  candidate.keptSteps.computeIfPresent(
-                      index, (unused, current) -> current.withLevel(Math.max(current.level(), higherLevel))));
+                  candidate.stepLevels.computeIfPresent(
+                      index, (unused, current) -> Math.max(current, higherLevel)));
         }
         previous = simplified;
       }

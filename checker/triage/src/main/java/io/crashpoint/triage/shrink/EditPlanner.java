@@ -34,8 +34,16 @@ final class EditPlanner {
 
   private static final double NOISE_RANGE = 3.5;
 
+  // The factors by which a failure and a success change the value of the next bounded plan.
+  private static final double FAILURE_VALUE_FACTOR = 0.7;
+  private static final double SUCCESS_VALUE_FACTOR = 2;
+
   /** The {@code expectedGain} is the value of {@code edits} times the probability of success. */
   record Plan(List<Edit> edits, double expectedGain) {
+    private double getValue() {
+      return edits.stream().mapToDouble(Edit::value).sum();
+    }
+
     private Set<Long> getKeys() {
       return edits.stream().map(Edit::key).collect(Collectors.toCollection(TreeSet::new));
     }
@@ -45,16 +53,32 @@ final class EditPlanner {
 
   private final RandomStream random = new RandomStream(0, "shrinker", 0);
   private final List<Failure> failures = new ArrayList<>();
+  private final boolean isBounded;
   private int earlierFailureCount;
+  private double maxValue = Double.POSITIVE_INFINITY;
+
+  /**
+   * The risks assume that a finding needs few of the edited items. If it needs many, all large plans
+   * fail. So with {@code isBounded}, each failure makes the next plan smaller.
+   */
+  EditPlanner(boolean isBounded) {
+    this.isBounded = isBounded;
+  }
+
+  private void limitValue(double value) {
+    maxValue = isBounded ? Math.max(1, value) : maxValue;
+  }
 
   /** {@code stepCount} is that of the run that {@code plan} edited. */
   void recordFailure(Plan plan, int stepCount) {
+    limitValue(plan.getValue() * FAILURE_VALUE_FACTOR);
     failures.add(
         new Failure(
             plan.getKeys(), MAX_SURVIVAL_PROBABILITY / (1 + stepCount / HALF_SURVIVAL_STEP_COUNT)));
   }
 
-  void recordSuccess() {
+  void recordSuccess(Plan plan) {
+    limitValue(Math.max(1, plan.getValue()) * SUCCESS_VALUE_FACTOR);
     earlierFailureCount = failures.size();
   }
 
@@ -81,7 +105,7 @@ final class EditPlanner {
     double probability = 1;
     for (int index : order) {
       Edit edit = edits.get(index);
-      if ((value + edit.value()) * (1 - risks[index]) > value) {
+      if ((value + edit.value()) * (1 - risks[index]) > value && (chosen.isEmpty() || Math.round(value + edit.value() - maxValue) <= 0)) {
         chosen.add(edit);
         value += edit.value();
         probability *= 1 - risks[index];

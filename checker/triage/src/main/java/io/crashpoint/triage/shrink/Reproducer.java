@@ -273,7 +273,6 @@ final class Reproducer {
         run.getFaultCount(),
         movable ? crash : null,
         run.getStepIndex(),
-        run.getLeadersByStep(),
         trialWork);
   }
 

@@ -26,8 +26,8 @@ import java.util.function.Function;
  * result is a function of the run alone, unless its host declares it overdue.
  */
 public final class Shrinker {
-  /** In the units of {@link RunStatistics#getWork}; about ten CPU seconds. */
-  private static final long MAX_WORK = 24_000_000;
+  /** In the units of {@link RunStatistics#getWork}; about eight CPU seconds. */
+  private static final long MAX_WORK = 20_000_000;
 
   /** The budget is at least the work of this many runs of the example. */
   private static final int MIN_TRIAL_COUNT = 6;
@@ -42,6 +42,14 @@ public final class Shrinker {
 
   /** The last edits decide what faults a report names, so they have work of their own. */
   private static final long MAX_FAULT_SIMPLIFICATION_WORK = 3_000_000;
+
+  private static final long MAX_SWITCH_REMOVAL_WORK = 4_000_000;
+
+  // After so many failures in a row, a run of medium length is edited in small parts. A long run gains more
+  // from a large edit that succeeds by chance.
+  private static final int MAX_UNBOUNDED_FAILURE_COUNT = 6;
+  private static final int MIN_BOUNDED_STEP_COUNT = 10;
+  private static final int MAX_BOUNDED_STEP_COUNT = 32;
 
   /** No trial is made that is expected to gain less than this fraction of a step. */
   private static final double MIN_EXPECTED_GAIN = 0.02;
@@ -123,13 +131,13 @@ public final class Shrinker {
     }
     unchargedWork = reproducer.getWork();
     workBudget = Math.max(MAX_WORK, MIN_TRIAL_COUNT * state.getBest().work());
+    Function<Trial, List<Edit>> generator = trial -> EditGenerator.listEdits(trial, libraryChoices);
     do {
-      applyEdits(EpisodeEdits::listEdits, true, unchargedWork, workBudget / 2, 8);
-      applyEdits(trial -> EditGenerator.listEdits(trial, libraryChoices), false, unchargedWork, workBudget, 999);
+      if (applyEdits(generator, /* isBounded= */ false, unchargedWork, workBudget)) {
+        applyEdits(generator, /* isBounded= */ true, unchargedWork, workBudget);
+      }
       simplifyFaults();
-      long startWork = reproducer.getWork();
-      applyEdits(trial -> SwitchEdits.listEdits(trial, ThreadSwitch::methodId), false, startWork, (long) 1e7, 12);
-      applyEdits(trial -> SwitchEdits.listEdits(trial, ThreadSwitch::id), false, startWork, (long) 1e7, 999);
+      removeSwitches();
       if (!isNormalized(state.getBest())) {
         tryEdit(candidate -> {});
       }
@@ -141,40 +149,62 @@ public final class Shrinker {
    * reached.
    */
   private static boolean isNormalized(Trial trial) {
-    return new Candidate(trial).keptSteps.size() == trial.getReduction().keptSteps().size()
+    return new Candidate(trial).stepLevels.size() == trial.getReduction().keptSteps().size()
         && trial.outcome().unreachedFaultCount() == 0
         && trial.schedule().faults().stream()
             .noneMatch(fault -> fault.address().role().startsWith("#"));
   }
 
-  private void applyEdits(Function<Trial, List<Edit>> generator, boolean steers, long startWork, long maxWork, int maxFailureCount) {
+  private void removeSwitches() {
+    long startWork = reproducer.getWork();
+    for (Function<ThreadSwitch, Integer> grouping :
+        List.<Function<ThreadSwitch, Integer>>of(ThreadSwitch::methodId, ThreadSwitch::id)) {
+      applyEdits(
+          trial -> SwitchEdits.listEdits(trial, grouping),
+          /* isBounded= */ true,
+          startWork,
+          MAX_SWITCH_REMOVAL_WORK);
+    }
+  }
+
+  /**
+   * Makes trials until the work since {@code startWork} reaches {@code maxWork}, or none pays. Returns
+   * whether bounded plans should follow.
+   *
+   * @param isBounded see {@link EditPlanner#EditPlanner}
+   */
+  private boolean applyEdits(
+      Function<Trial, List<Edit>> generator, boolean isBounded, long startWork, long maxWork) {
+    EditPlanner planner = new EditPlanner(isBounded);
     int failureCount = 0;
-    EditPlanner planner = new EditPlanner();
     long successWork = reproducer.getWork();
-    while (failureCount < maxFailureCount && hasBudget(startWork, maxWork) && hasBudget(successWork, computeMaxFailedWork())) {
+    while (hasBudget(startWork, maxWork) && hasBudget(successWork, computeMaxFailedWork())) {
       if (state.isVerificationDue() && !state.verifyBest()) {
-        planner = new EditPlanner();
+        planner = new EditPlanner(isBounded);
         successWork = reproducer.getWork();
       }
       EditPlanner.Plan plan = planner.planTrial(generator.apply(state.getBest()));
       if (plan.expectedGain() < MIN_EXPECTED_GAIN + state.getBest().work() / WORK_PER_GAIN) {
-        return;
+        return false;
       }
       Candidate candidate = new Candidate(state.getBest());
-      int stepCount = candidate.keptSteps.size();
+      int stepCount = candidate.stepLevels.size();
       plan.edits().forEach(edit -> edit.action().accept(candidate));
-      if (steers) {
-        EpisodeEdits.restoreLeaders(state.getBest(), candidate);
-      }
       if (!planner.hasFailed(plan) && state.tryCandidate(candidate)) {
+        planner.recordSuccess(plan);
         failureCount = 0;
-        planner.recordSuccess();
         successWork = reproducer.getWork();
       } else {
-        failureCount++;
         planner.recordFailure(plan, stepCount);
+        if (!isBounded
+            && ++failureCount >= MAX_UNBOUNDED_FAILURE_COUNT
+            && stepCount >= MIN_BOUNDED_STEP_COUNT
+            && stepCount <= MAX_BOUNDED_STEP_COUNT) {
+          return true;
+        }
       }
     }
+    return false;
   }
 
   private void simplifyFaults() {

@@ -56,8 +56,6 @@ final class StepRelativeRun implements RunListener {
   private final List<CapturedCrashPoint> points = new ArrayList<>();
   private final CaptureBudget captureBudget = new CaptureBudget();
   private final int[] callsSinceFault = new int[NodeSet.MAX_NODE_COUNT];
-  private final Map<Integer, Integer> leadersByStep = new HashMap<>();
-  private int leader = NodeSet.NO_NODE;
   private int stepIndex;
   private long writtenBytes;
   private int faultCount;
@@ -89,16 +87,12 @@ final class StepRelativeRun implements RunListener {
   public void onStep(int index, long timeMicros) {
     stepIndex = index;
     stepCallCounts.clear();
-    leadersByStep.put(index, leader);
   }
 
   @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
     if (remainingEventCount-- == 0) {
       throw new EventLimitException();
-    }
-    if (event instanceof Event.BecameLeader) {
-      leader = node;
     }
     if (event instanceof Event.Started || event instanceof Event.Recovered) {
       recoverySequences[node] = event instanceof Event.Started ? -1 : sequence;
@@ -217,11 +211,6 @@ final class StepRelativeRun implements RunListener {
 
   long getWrittenBytes() {
     return writtenBytes;
-  }
-
-  /** Returns, by step, the last node that was elected before it. */
-  Map<Integer, Integer> getLeadersByStep() {
-    return leadersByStep;
   }
 
   int getStepIndex() {

@@ -16,7 +16,7 @@ final class SwitchEdits {
   private static final double EXPECTED_GROUP_COUNT = 2;
   private static final double MAX_RISK = 0.5;
 
-  /** The removal of all switches gains as much as that of this many steps. */
+  /** The value of the removal of all switches. A bounded plan has a value of at least 1. */
   private static final double TOTAL_VALUE = 64;
 
   /** A switch that stops its thread is this many times as likely to be needed as a yield. */

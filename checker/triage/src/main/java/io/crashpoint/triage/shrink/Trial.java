@@ -1,6 +1,5 @@
 package io.crashpoint.triage.shrink;
 
-import java.util.Map;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * @param faultCount the crashes, I/O errors and slow calls of the run
  * @param lastCrash the crash whose recovery violated, or null
  * @param lastStepIndex the step in which the run ended
- * @param leadersByStep see {@link StepRelativeRun#getLeadersByStep}
  * @param work its share of the shrinker's budget
  */
 record Trial(
@@ -30,7 +28,6 @@ record Trial(
     int faultCount,
     @Nullable LastCrash lastCrash,
     int lastStepIndex,
-    Map<Integer, Integer> leadersByStep,
     long work) {
   /**
    * A crash whose recovery violated.

@@ -18,22 +18,25 @@ class EditPlannerTest {
           LongStream.range(0, EDIT_COUNT)
               .mapToObj(key -> new Edit(key, 1, 0.03, candidate -> {}))
               .toList());
+  private Set<Long> neededKeys = NEEDED_KEYS;
+  private boolean isBounded;
+  private int maxTrialCount = Integer.MAX_VALUE;
   private int trialCount;
 
   /** A trial fails if it has a needed edit, and otherwise in {@code flakyPercent} of the cases. */
   private void applyEdits(int flakyPercent) {
     RandomStream random = new RandomStream(1, "flaky", 0);
-    EditPlanner planner = new EditPlanner();
+    EditPlanner planner = new EditPlanner(isBounded);
     for (EditPlanner.Plan plan = planner.planTrial(remainingEdits);
-        plan.expectedGain() > 0.05;
+        plan.expectedGain() > 0.05 && trialCount < maxTrialCount;
         plan = planner.planTrial(remainingEdits)) {
       trialCount += planner.hasFailed(plan) ? 0 : 1;
-      if (plan.edits().stream().anyMatch(edit -> NEEDED_KEYS.contains(edit.key()))
+      if (plan.edits().stream().anyMatch(edit -> neededKeys.contains(edit.key()))
           || random.drawPercent(flakyPercent)) {
         planner.recordFailure(plan, 0);
       } else {
         remainingEdits.removeAll(plan.edits());
-        planner.recordSuccess();
+        planner.recordSuccess(plan);
       }
     }
   }
@@ -60,7 +63,17 @@ class EditPlannerTest {
   }
 
   @Test
+  void boundedPlansProgressWhereAThirdOfTheEditsAreNeeded() {
+    neededKeys = Set.copyOf(LongStream.range(0, 33).map(key -> 3 * key).boxed().toList());
+    isBounded = true;
+    maxTrialCount = 30;
+    applyEdits(0);
+
+    assertThat(remainingEdits).hasSizeLessThan(EDIT_COUNT - 8);
+  }
+
+  @Test
   void expectsNoGainWithoutEdits() {
-    assertThat(new EditPlanner().planTrial(List.of()).expectedGain()).isZero();
+    assertThat(new EditPlanner(false).planTrial(List.of()).expectedGain()).isZero();
   }
 }
