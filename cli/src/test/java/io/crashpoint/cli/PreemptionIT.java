@@ -94,22 +94,29 @@ class PreemptionIT {
   void defaultCampaignFindsARaceAndReplaysItsSwitches(@TempDir Path directory) throws IOException {
     Launcher launcher = new Launcher(directory);
     Path mutant = Launcher.buildMutant("checksum-instance-shared-between-threads");
-    String output =
-        launcher
-            .runCommand(
-                "check",
-                "--library",
-                mutant,
-                "--fail-fast",
-                "--seed",
-                2,
-                "--threads",
-                2,
-                "--output",
-                OUTPUT)
-            .assertStatus(1)
-            .output();
-    JsonNode finding = launcher.readSummary(OUTPUT).at("/findings/0");
+    String output;
+    JsonNode finding;
+    int seed = 0;
+    // Where the race shows as a crash window, the repair names only that window.
+    do {
+      assertThat(++seed).as("campaigns until the race shows without a crash").isLessThan(10);
+      output =
+          launcher
+              .runCommand(
+                  "check",
+                  "--library",
+                  mutant,
+                  "--fail-fast",
+                  "--seed",
+                  seed,
+                  "--threads",
+                  2,
+                  "--output",
+                  OUTPUT)
+              .assertStatus(1)
+              .output();
+      finding = launcher.readSummary(OUTPUT).at("/findings/0");
+    } while (finding.get("signature").asText().startsWith("crash-window"));
     String file = OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml";
 
     assertThat(output).contains("preempted", "us at Encoding.computeChecksum(Encoding.java:");

@@ -140,7 +140,8 @@ public final class Preemptor implements PreemptionPolicy {
     seed = random.nextLong(Long.MAX_VALUE);
     Arrays.setAll(priorities, index -> drawNumber(-1 - node, index));
     Arrays.setAll(skipCounts, slot -> (int) (drawNumber(slot, node) & 3));
-    isDense = drawNumber(0, -3) % RUNS_PER_DENSE_RUN == 0;
+    // A run that keeps only some methods' switches tests for a race there, so each task counts.
+    isDense = drawNumber(0, -3) % RUNS_PER_DENSE_RUN == 0 || listedIds.length < filter.ids().size();
     switchRate = 2 << random.nextInt(4);
     methodsPerChosenMethod =
         context.target().getThreadMode() == ThreadMode.SIMULATED ? 4 << random.nextInt(4) : 1;

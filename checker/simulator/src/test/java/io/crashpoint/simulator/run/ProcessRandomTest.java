@@ -1,8 +1,8 @@
 package io.crashpoint.simulator.run;
 
-import io.crashpoint.scenario.step.Step;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.scenario.step.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

@@ -1,22 +1,22 @@
 package io.crashpoint.triage.shrink;
 
-import io.crashpoint.scenario.setting.EnvironmentSettings;
-import io.crashpoint.simulator.node.ThreadSwitch;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.Objects;
 import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An editable copy of a {@link Trial}, without the steps that it never reached. Steps that count

@@ -10,18 +10,14 @@ import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Step;
-import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 

@@ -58,8 +58,8 @@ final class EditPlanner {
   private double maxValue = Double.POSITIVE_INFINITY;
 
   /**
-   * The risks assume that a finding needs few of the edited items. If it needs many, all large plans
-   * fail. So with {@code isBounded}, each failure makes the next plan smaller.
+   * The risks assume that a finding needs few of the edited items. If it needs many, all large
+   * plans fail. So with {@code isBounded}, each failure makes the next plan smaller.
    */
   EditPlanner(boolean isBounded) {
     this.isBounded = isBounded;
@@ -105,7 +105,8 @@ final class EditPlanner {
     double probability = 1;
     for (int index : order) {
       Edit edit = edits.get(index);
-      if ((value + edit.value()) * (1 - risks[index]) > value && (chosen.isEmpty() || Math.round(value + edit.value() - maxValue) <= 0)) {
+      if ((value + edit.value()) * (1 - risks[index]) > value
+          && (chosen.isEmpty() || Math.round(value + edit.value() - maxValue) <= 0)) {
         chosen.add(edit);
         value += edit.value();
         probability *= 1 - risks[index];

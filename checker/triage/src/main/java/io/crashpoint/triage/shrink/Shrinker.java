@@ -45,7 +45,8 @@ public final class Shrinker {
 
   private static final long MAX_SWITCH_REMOVAL_WORK = 4_000_000;
 
-  // After so many failures in a row, a run of medium length is edited in small parts. A long run gains more
+  // After so many failures in a row, a run of medium length is edited in small parts. A long run
+  // gains more
   // from a large edit that succeeds by chance.
   private static final int MAX_UNBOUNDED_FAILURE_COUNT = 6;
   private static final int MIN_BOUNDED_STEP_COUNT = 10;
@@ -168,8 +169,8 @@ public final class Shrinker {
   }
 
   /**
-   * Makes trials until the work since {@code startWork} reaches {@code maxWork}, or none pays. Returns
-   * whether bounded plans should follow.
+   * Makes trials until the work since {@code startWork} reaches {@code maxWork}, or none pays.
+   * Returns whether bounded plans should follow.
    *
    * @param isBounded see {@link EditPlanner#EditPlanner}
    */
