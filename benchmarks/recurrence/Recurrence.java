@@ -21,6 +21,7 @@ import java.util.function.Function;
 public final class Recurrence {
   private static final int MAX_STEP_COUNT = 15;
   private static final int MAX_SWITCH_COUNT = 5;
+  private static final boolean IS_REPLAY_ONLY = Boolean.getBoolean("replayOnly");
 
   private record Size(int stepCount, int switchCount) {}
 
@@ -83,7 +84,7 @@ public final class Recurrence {
       return Outcome.REPLAY;
     }
     FindingFile file = new FindingFile(id, id, id, finding.text(), false);
-    return !Boolean.getBoolean("replayOnly")
+    return !IS_REPLAY_ONLY
             && FindingRerun.rerunFinding(build, file).earlier().status() == FindingStatus.ONGOING
         ? Outcome.RERUN
         : Outcome.LOST;
@@ -105,10 +106,13 @@ public final class Recurrence {
 
   private static void printOutcomes(String name, List<Outcome> outcomes) {
     System.out.printf(
-        "%-10s of %d: %d recur in a replay, %d in a rerun with variants%n",
+        "%-10s of %d: %d recur in a replay%s%n",
         name,
         outcomes.size(),
         outcomes.stream().filter(outcome -> outcome == Outcome.REPLAY).count(),
-        outcomes.stream().filter(outcome -> outcome != Outcome.LOST).count());
+        IS_REPLAY_ONLY
+            ? ""
+            : ", %d in a rerun with variants"
+                .formatted(outcomes.stream().filter(outcome -> outcome != Outcome.LOST).count()));
   }
 }
