@@ -49,7 +49,7 @@ class CrashpointTest {
   void verifiesACorrectAdapter(Crashpoint crashpoint) {
     assertThat(crashpoint.verifyTarget())
         .filteredOn(result -> result.status() != CheckResult.Status.UNUSED)
-        .hasSize(15)
+        .hasSize(17)
         .allMatch(result -> result.status() == CheckResult.Status.PASSED);
   }
 
