@@ -60,7 +60,9 @@ Each ran once, on a heavily loaded machine.
 | Campaign | Result |
 |---|---|
 | `examples/service-workload` with its bug, on `raft` | Found in the first run, in 10 CPU seconds |
-| Corrected, on Kafka, MicroRaft, jgroups-raft and Ratis | 200, 200, 160 and 64 runs: no error, and no violation of a workload's rule |
+| Corrected, on `raft` | 63,076 runs passed in 2,581 CPU seconds, when the time limit ended a campaign of 100,000 |
+| The corrected RocksDB example, on `raft` | 8,899 runs passed in 913 CPU seconds |
+| The corrected service example on Kafka, MicroRaft, jgroups-raft and Ratis | 200, 200, 160 and 64 runs: no error, and no violation of a workload's rule |
 | A state with `flushPrefix`, on Ratis | 24 runs: no error, and no violation of a workload's rule |
 | The RocksDB example in `examples/retained-voter.yaml`, on `raft` | 53,305 runs passed, in 706 CPU seconds |
 | The RocksDB example on SOFAJRaft, JDK 25 | 2,000 runs in 1,470 CPU seconds: no error, 31 findings, none of a workload's rule |

@@ -308,7 +308,12 @@ class WorkloadIT {
     Path target = buildTarget(targetName);
     runTool("javac", "--release", "17", "-proc:none", source.toString());
     runTool(
-        "jar", "cf", target.resolve("adapter/bank.jar").toString(), "-C", sources.toString(), ".");
+        "jar",
+        "cf",
+        target.resolve("adapter/workload.jar").toString(),
+        "-C",
+        sources.toString(),
+        ".");
     return target;
   }
 
