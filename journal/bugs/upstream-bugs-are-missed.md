@@ -1,4 +1,4 @@
-# The default campaign misses bugs that upstream has fixed
+# The default campaign was not shown to find four bugs that upstream has fixed
 
 - State: open
 - Found by: [a score on upstream bugs](../second-upstream-score.md)
@@ -6,22 +6,21 @@
 
 ## Symptom
 
-The campaign missed 6 of 12 blind bugs, and 3 of 24 known ones.
+The campaign missed 6 of 12 blind bugs, and 3 of 24 known ones. Three of those nine [lacked a schedule](races-lack-three-schedules.md), and two
+[occur under another bug's signature](bugs-with-one-mechanism-share-a-finding.md). Four remain.
 
 ## Cause
 
-The Kafka adapter copies a response's file range at once, so no truncation can precede the send (KAFKA-18723). Stalls that share a
-signature keep only one run. The miss of SOFAJRaft #764 is unexplained.
+Each was searched for about five CPU minutes, and the matching violations were replayed on a build with a model-written fix.
+
+| Bug | Runs | Result |
+|---|---|---|
+| RATIS-2044 | 533 | Unanswered requests [are now reported](adapters-ignore-unanswered-requests.md). The two runs without an answered read also stall with the fix. It needs a preemption inside a read while its leader steps down |
+| RATIS-2906 | 246 | The fix changes two violating runs, and neither passes. It needs an asynchronous flush and a power loss at the first entry |
+| RATIS-2274 | 179 | The fix changes no stall. It needs a new voter that counts as caught up without the configuration, and then a quorum that needs its vote. Four scripts did not produce that |
+| jgroups-raft #280 | 647 | The fix changes two stalls, and neither passes. The winner must leave the view between its election and the announcement. A script with a clean stop after the vote gave 40 stalls, none of which the fix changes |
 
 ## Fix
 
-Partial, and the score was not repeated. The cause of [one miss](adapters-ignore-unanswered-requests.md) is fixed.
-
-The Kafka adapter can now read a response's file range after a delay. `benchmarks/version-pairs/kafka-18723.yaml` then shows KAFKA-18723
-on release 4.0.0 in 46 of 800 runs, and 4.4.0 passes all 800. Without the delay, 200 runs on 4.0.0 passed. A first version raised a false alarm on both
-releases, because the adapter itself parsed the rewritten bytes.
-
-The default campaign has the delay in a quarter of its runs, but was not shown to find the bug. It needs a follower that hears only from the old leader, while that
-leader steps down, truncates and appends within one request timeout.
-
-`runs.ndjson` has the seed of each run of a stall, but the score replays only the shrunk one. SOFAJRaft #764 had no attempt.
+None yet. No missing kind of fault is known for them, and these campaigns were a fifth as long as those of the score. The check that RATIS-2274
+needs [was off after a voter change](majority-unchecked-after-voter-change.md), and now runs.

@@ -77,6 +77,15 @@ class FocusedRunTest {
                             && wait.nodes().countNamed() == 3));
   }
 
+  @Test
+  void racesFailASecondNodeDuringAnElection() {
+    // A minority of three voters is one node, so only a failover leaves two of them away.
+    assertThat(streamSteps("cluster: {voters: 3, spares: 0}", TARGET))
+        .anyMatch(
+            step ->
+                step instanceof Step.SettleMajority settle && settle.without().countNamed() == 2);
+  }
+
   private static boolean hasAdjacentSteps(
       Scenario scenario, Predicate<Step> first, Predicate<Step> second) {
     List<Step> steps = scenario.steps();
