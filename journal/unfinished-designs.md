@@ -16,11 +16,10 @@ What each still needs, and where that starts in the code.
 
 ## The replicated ledger
 
-The ledger now has one time for each transaction, ordered rows, and no merged summaries.
+[It is built](replicated-ledger.md), except for these parts.
 
-- Large values are still rows: `artifact.content`, `merge_result.merge_state` (6 MB at 5,000 findings) and `finished_task.attachment`. As files they need
-  storage that the coordinators replicate.
-- A replica must be given `Transaction.getTimeMillis` and the `delayMillis` of `Scheduler.runCycle` in its command. `Transaction.queryByKeys` has no order.
-- `LedgerException` also wraps local failures, which must stop a replica instead.
-- The SQLite driver's `DB.backup` returns an error code instead of throwing. Inside `BEGIN IMMEDIATE` it left an empty file, and restoring that erased every table.
-- A worker waits for four commits between two tasks, and loads its target again for each campaign.
+- A finished task stays a row until its campaign is deleted, and every snapshot copies all rows. Packing merged rows into files would
+  start in `RunningCampaign.completeMerge`; `RequestRecorder`, `RollbackCheck` and `TaskTable` read them.
+- The members are fixed. `RaftNode.changeVoters` exists, but `FileReplicator` counts its majority from `Membership`.
+- A stored file is verified only when it is read or backed up.
+- A worker does not return to a coordinator that has recovered, so their connections stay uneven until the next fault.

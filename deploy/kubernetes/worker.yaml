@@ -23,7 +23,13 @@ spec:
       containers:
         - name: worker
           image: crashpoint
-          args: [worker, --data, /work, --coordinator, "https://crashpoint-coordinator:7420"]
+          # The service would send a worker back to a paused coordinator until its probe fails.
+          args:
+            - worker
+            - --data=/work
+            - --coordinator=https://crashpoint-coordinator-0.crashpoint-replicas:7420
+            - --coordinator=https://crashpoint-coordinator-1.crashpoint-replicas:7420
+            - --coordinator=https://crashpoint-coordinator-2.crashpoint-replicas:7420
           env:
             - {name: CRASHPOINT_CERTIFICATE, value: /etc/crashpoint/tls.crt}
             - name: CRASHPOINT_TOKEN

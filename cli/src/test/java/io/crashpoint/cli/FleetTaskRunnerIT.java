@@ -24,8 +24,10 @@ import io.crashpoint.task.StoredTask;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskContext;
 import io.crashpoint.task.TaskResult;
+import io.crashpoint.task.TaskRunner;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -100,6 +102,24 @@ class FleetTaskRunnerIT {
     }
     stored = host.getLastTask();
     return new FleetTaskRunner(stored.specification(), host);
+  }
+
+  @Test
+  void nextCampaignReusesLoadedBuildWithSameResult() throws Exception {
+    openRunner("search: {probes: 4}").close();
+    TaskRunner.Factory factory = new FleetTaskRunner.Provider();
+    List<Long> digests = new ArrayList<>();
+    List<Long> loadedClassCounts = new ArrayList<>();
+    for (int campaignIndex = 0; campaignIndex < 2; campaignIndex++) {
+      long startCount = ManagementFactory.getClassLoadingMXBean().getTotalLoadedClassCount();
+      try (TaskRunner runner = factory.openCampaign(stored.specification(), host)) {
+        digests.add(runner.runTask(stored.task(), new RecordingContext()).digest());
+      }
+      loadedClassCounts.add(
+          ManagementFactory.getClassLoadingMXBean().getTotalLoadedClassCount() - startCount);
+    }
+    assertThat(digests).containsOnly(stored.result().digest());
+    assertThat(loadedClassCounts.get(1)).isLessThan(loadedClassCounts.get(0) / 4);
   }
 
   private static List<String> readLines(TaskResult result) throws IOException {

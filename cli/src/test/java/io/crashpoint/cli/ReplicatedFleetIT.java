@@ -3,15 +3,10 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -45,18 +40,18 @@ final class ReplicatedFleetIT {
     Process check = fleet.startCampaign(1_000);
     fleet.waitForProgress();
 
-    List<ProcessHandle> paused = fleet.listProcesses("coordinator-" + findLeader());
+    List<ProcessHandle> paused = fleet.listProcesses("coordinator-" + fleet.findLeader());
     TestFleet.sendSignal("STOP", paused);
     fleet.waitForProgress();
     TestFleet.sendSignal("CONT", paused);
-    waitUntilHealthy();
+    fleet.waitUntilHealthy();
 
-    int leaderId = findLeader();
+    int leaderId = fleet.findLeader();
     List<ProcessHandle> killed = fleet.listProcesses("coordinator-" + leaderId);
     TestFleet.sendSignal("STOP", killed);
     Files.move(directory.resolve("fleet/config/replica-" + leaderId), directory.resolve("lost"));
     TestFleet.sendSignal("KILL", killed);
-    waitUntilHealthy();
+    fleet.waitUntilHealthy();
     assertThat(check.isAlive()).as("the campaign outlasts the faults").isTrue();
     assertThat(fleet.finishAndAuditCampaign(check, "first", "second").get("clean").asBoolean())
         .isTrue();
@@ -88,22 +83,23 @@ final class ReplicatedFleetIT {
   @Test
   void followerServesPagesAndRefusesWrongTokens() throws Exception {
     fleet.startFleet("replicated", 3, 0);
-    int followerId = (findLeader() + 1) % 3;
+    int followerId = (fleet.findLeader() + 1) % 3;
     String token = readToken("submitter");
-    HttpResponse<String> page = sendRequest(followerId, "/?filter=a%20b", token);
+    HttpResponse<String> page = fleet.sendRequest(followerId, "/?filter=a%20b", token);
     assertThat(page.statusCode()).isEqualTo(200);
     assertThat(page.body()).contains("a b");
     assertThat(page.headers().map().get("content-type"))
         .singleElement()
         .asString()
         .startsWith("text/html");
-    assertThat(sendRequest(followerId, "/", "wrong").headers().firstValue("WWW-Authenticate"))
+    assertThat(fleet.sendRequest(followerId, "/", "wrong").headers().firstValue("WWW-Authenticate"))
         .isPresent();
-    assertThat(sendRequest(followerId, "/v1/campaigns", readToken("worker")).statusCode())
+    assertThat(fleet.sendRequest(followerId, "/v1/campaigns", readToken("worker")).statusCode())
         .isEqualTo(403);
-    assertThat(sendRequest(followerId, "/v1/backup", readToken("worker")).statusCode())
+    assertThat(fleet.sendRequest(followerId, "/v1/backup", readToken("worker")).statusCode())
         .isEqualTo(403);
-    assertThat(sendRequest(followerId, "/v1/peer/version", token).statusCode()).isEqualTo(401);
+    assertThat(fleet.sendRequest(followerId, "/v1/peer/version", token).statusCode())
+        .isEqualTo(401);
 
     // Without --replica it would start an empty SQLite ledger.
     fleet
@@ -120,46 +116,5 @@ final class ReplicatedFleetIT {
   private String readToken(String role) throws IOException {
     return Files.readString(directory.resolve("fleet/config/coordinator/" + role + ".token"))
         .strip();
-  }
-
-  private HttpResponse<String> sendRequest(int memberId, String path, String token)
-      throws Exception {
-    return HttpClient.newHttpClient()
-        .send(
-            HttpRequest.newBuilder(URI.create(fleet.getUrls().split(",")[memberId] + path))
-                .header("Authorization", "Bearer " + token)
-                .build(),
-            HttpResponse.BodyHandlers.ofString());
-  }
-
-  private List<Integer> listMembers(String path, Predicate<HttpResponse<String>> condition)
-      throws Exception {
-    List<Integer> memberIds = new ArrayList<>();
-    for (int memberId = 0; memberId < 3; memberId++) {
-      try {
-        if (condition.test(sendRequest(memberId, path, readToken("worker")))) {
-          memberIds.add(memberId);
-        }
-      } catch (IOException restarting) {
-        continue;
-      }
-    }
-    return memberIds;
-  }
-
-  private int findLeader() throws Exception {
-    List<Integer> leaderIds = new ArrayList<>();
-    TestFleet.waitUntil(
-        "a coordinator leads",
-        () ->
-            leaderIds.addAll(
-                listMembers("/metrics", metrics -> metrics.body().contains("replica_leader 1"))));
-    return leaderIds.get(0);
-  }
-
-  private void waitUntilHealthy() throws Exception {
-    TestFleet.waitUntil(
-        "all coordinators are healthy",
-        () -> listMembers("/health", health -> health.statusCode() == 200).size() == 3);
   }
 }

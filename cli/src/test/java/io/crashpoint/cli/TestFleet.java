@@ -10,6 +10,9 @@ import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.task.CheckerId;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +45,9 @@ final class TestFleet implements AutoCloseable {
               "CRASHPOINT_HOME",
               System.getProperty("crashpoint.home")));
 
+  private final HttpClient httpClient =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private List<String> urls;
   private CoordinatorClient client;
   private long runCount;
 
@@ -93,7 +99,14 @@ final class TestFleet implements AutoCloseable {
         "the fleet is ready",
         () -> Files.exists(directory.resolve("fleet/processes.json")) || !process.isAlive());
     assertThat(process.isAlive()).as(readLog("up")).isTrue();
-    Path tokenFile = Path.of(readProcessFile().get("token_file").asText());
+    List<String> startedUrls = new ArrayList<>();
+    readProcessFile().get("urls").forEach(url -> startedUrls.add(url.asText()));
+    useCoordinators(startedUrls, Path.of(readProcessFile().get("token_file").asText()));
+    return process;
+  }
+
+  void useCoordinators(List<String> coordinatorUrls, Path tokenFile) throws IOException {
+    urls = coordinatorUrls;
     environment.put("CRASHPOINT_TOKEN", Files.readString(tokenFile));
     client =
         new CoordinatorClient(
@@ -103,7 +116,51 @@ final class TestFleet implements AutoCloseable {
             CheckerId.computeId(
                 List.of(
                     Path.of(System.getProperty("crashpoint.home"), "lib").toFile().listFiles())));
-    return process;
+  }
+
+  CoordinatorClient getClient() {
+    return client;
+  }
+
+  HttpResponse<String> sendRequest(int coordinatorIndex, String path, String token)
+      throws Exception {
+    return httpClient.send(
+        HttpRequest.newBuilder(URI.create(urls.get(coordinatorIndex) + path))
+            .header("Authorization", "Bearer " + token.strip())
+            .timeout(Duration.ofSeconds(10))
+            .build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  /** Returns the indexes of the coordinators that answer {@code path} with 200 and {@code text}. */
+  private List<Integer> listCoordinators(String path, String text) throws Exception {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < urls.size(); index++) {
+      try {
+        HttpResponse<String> response =
+            sendRequest(index, path, environment.get("CRASHPOINT_TOKEN"));
+        if (response.statusCode() == 200 && response.body().contains(text)) {
+          indexes.add(index);
+        }
+      } catch (IOException restarting) {
+        continue;
+      }
+    }
+    return indexes;
+  }
+
+  int findLeader() throws Exception {
+    List<Integer> indexes = new ArrayList<>();
+    waitUntil(
+        "a coordinator leads",
+        () -> indexes.addAll(listCoordinators("/metrics", "replica_leader 1")));
+    return indexes.get(0);
+  }
+
+  void waitUntilHealthy() throws Exception {
+    waitUntil(
+        "all coordinators are healthy",
+        () -> listCoordinators("/health", "").size() == urls.size());
   }
 
   Process startCommand(String logName, Object... arguments) throws IOException {
@@ -222,7 +279,13 @@ final class TestFleet implements AutoCloseable {
                     .toArray())
             .assertStatus(0)
             .parseOutput();
-    assertThat(updateRunCount()).isEqualTo(countRuns("local"));
+    String campaignId = readCampaignId("check");
+    assertThat(
+            client
+                .retryRequest(TIMEOUT, () -> client.fetchStatus(campaignId))
+                .progress()
+                .runCount())
+        .isEqualTo(countRuns("local"));
     return audit;
   }
 
@@ -251,9 +314,7 @@ final class TestFleet implements AutoCloseable {
     return new Launcher(directory, environment);
   }
 
-  String getUrls() throws IOException {
-    List<String> urls = new ArrayList<>();
-    readProcessFile().get("urls").forEach(url -> urls.add(url.asText()));
+  String getUrls() {
     return String.join(",", urls);
   }
 

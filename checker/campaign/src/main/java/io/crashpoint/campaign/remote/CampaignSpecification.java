@@ -55,12 +55,15 @@ record CampaignSpecification(
     }
   }
 
-  /** Links the jars into the empty {@code directory}, and returns this value with those paths. */
+  /** Links the jars into {@code directory}, and returns this value with those paths. */
   CampaignSpecification linkJars(Path directory, ArtifactStore artifacts) throws IOException {
     for (Map.Entry<String, String> entry : hashesByPath.entrySet()) {
       Path link = FileManifest.resolveInside(directory, entry.getKey());
       Files.createDirectories(link.getParent());
-      Files.createSymbolicLink(link, artifacts.locateArtifact(entry.getValue()).toAbsolutePath());
+      Path jar = artifacts.locateArtifact(entry.getValue()).toAbsolutePath();
+      if (!Files.isSymbolicLink(link)) {
+        Files.createSymbolicLink(link, jar);
+      }
     }
     return mapJars(directory::resolve);
   }

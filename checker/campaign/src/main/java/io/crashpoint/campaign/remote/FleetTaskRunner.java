@@ -37,10 +37,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -54,10 +51,12 @@ import java.util.zip.GZIPOutputStream;
 public final class FleetTaskRunner implements TaskRunner {
   /** The service that workers load. */
   public static final class Provider implements TaskRunner.Factory {
+    private final BuildCache builds = new BuildCache(true);
+
     @Override
     public TaskRunner openCampaign(byte[] specification, ArtifactStore artifacts)
         throws IOException {
-      return new FleetTaskRunner(specification, artifacts);
+      return new FleetTaskRunner(specification, artifacts, builds);
     }
   }
 
@@ -67,24 +66,34 @@ public final class FleetTaskRunner implements TaskRunner {
   /** A merge does not read the snapshots that its tasks had. */
   private final TaskCodec mergeCodec;
 
-  private final Path jarDirectory;
+  private final BuildCache builds;
+  private final BuildCache.Entry cacheEntry;
   private final CampaignInputs inputs;
   private final Build build;
   private final CampaignTaskExecutor executor;
 
   public FleetTaskRunner(byte[] specification, ArtifactStore artifacts) throws IOException {
+    this(specification, artifacts, new BuildCache(false));
+  }
+
+  private FleetTaskRunner(byte[] specification, ArtifactStore artifacts, BuildCache builds)
+      throws IOException {
     this.artifacts = artifacts;
+    this.builds = builds;
     SnapshotArtifacts snapshots = new SnapshotArtifacts(artifacts);
     codec = snapshots.createCodec();
     mergeCodec = snapshots.createCodecWithoutSnapshots();
-    jarDirectory = Files.createTempDirectory("crashpoint-jars");
-    CampaignSpecification linked =
-        codec
-            .decodeValue(specification, CampaignSpecification.class)
-            .linkJars(jarDirectory, artifacts);
-    inputs = linked.inputs();
-    build = Build.loadBuild(linked.bundle());
-    executor = new CampaignTaskExecutor(build, inputs);
+    CampaignSpecification decoded = codec.decodeValue(specification, CampaignSpecification.class);
+    cacheEntry = builds.acquireEntry(decoded);
+    try {
+      CampaignSpecification linked = cacheEntry.linkJars(decoded, artifacts);
+      inputs = linked.inputs();
+      build = cacheEntry.loadBuild(linked.bundle());
+      executor = new CampaignTaskExecutor(build, inputs);
+    } catch (IOException | RuntimeException | LinkageError failure) {
+      builds.releaseEntry(cacheEntry);
+      throw failure;
+    }
   }
 
   @Override
@@ -306,11 +315,6 @@ public final class FleetTaskRunner implements TaskRunner {
   @Override
   public void close() throws IOException {
     executor.close();
-    build.close();
-    try (Stream<Path> paths = Files.walk(jarDirectory)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
-      }
-    }
+    builds.releaseEntry(cacheEntry);
   }
 }

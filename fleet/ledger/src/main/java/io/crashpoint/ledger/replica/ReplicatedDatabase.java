@@ -153,7 +153,11 @@ public final class ReplicatedDatabase implements Database {
 
   /** Returns whether the cluster can rely on this replica's log and files in place of another's. */
   public boolean isReady() {
-    return caughtUp && listener.confirmed;
+    return caughtUp && isConfirmed();
+  }
+
+  boolean isConfirmed() {
+    return listener.confirmed;
   }
 
   @Override

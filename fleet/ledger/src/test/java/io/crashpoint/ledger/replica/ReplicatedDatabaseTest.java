@@ -150,6 +150,7 @@ final class ReplicatedDatabaseTest {
             return exception.getMessage().contains("no peer has " + hash);
           }
         });
+    TestReplicas.waitUntil("its log is confirmed", follower::isConfirmed);
     assertThat(follower.isReady()).isFalse();
 
     replicas.fileFaultIds.clear();

@@ -115,7 +115,7 @@ public final class CoordinatorClient {
     HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(Duration.ofSeconds(4));
+            .connectTimeout(HttpTransfer.LINGER_TIMEOUT);
     return (certificateFile == null
             ? builder
             : builder.sslContext(Tls.createClientContext(certificateFile)))

@@ -9,6 +9,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,14 @@ import java.util.function.Consumer;
 /** One request and its response. It times out when no byte moves, however long it takes in all. */
 public final class HttpTransfer {
   record Response(int status, byte[] body) {}
+
+  /**
+   * A small POST that has timed out keeps its connection for this long, so that a late answer
+   * returns it to the pool. Closing it would cost an overloaded coordinator another TLS handshake.
+   */
+  static final Duration LINGER_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_LINGERING_BYTES = 64 << 10;
 
   private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream();
   private volatile long progressNanos = System.nanoTime();
@@ -38,7 +47,7 @@ public final class HttpTransfer {
             throw new UncheckedIOException(exception);
           }
         };
-    return transfer.runRequest(client, request, writer, idleTimeout);
+    return transfer.runRequest(client, request, writer, idleTimeout, false);
   }
 
   static Response sendRequest(
@@ -53,11 +62,16 @@ public final class HttpTransfer {
         client,
         request.method(method, createPublisher(body, transfer::recordProgress)).build(),
         transfer::addChunk,
-        idleTimeout);
+        idleTimeout,
+        method.equals("POST") && body.length <= MAX_LINGERING_BYTES);
   }
 
   private Response runRequest(
-      HttpClient client, HttpRequest request, Consumer<byte[]> successBody, Duration idleTimeout)
+      HttpClient client,
+      HttpRequest request,
+      Consumer<byte[]> successBody,
+      Duration idleTimeout,
+      boolean lingers)
       throws ExecutionException, TimeoutException, InterruptedException {
     Future<HttpResponse<Void>> future =
         client.sendAsync(
@@ -69,7 +83,12 @@ public final class HttpTransfer {
     try {
       return waitForResponse(future, idleTimeout);
     } finally {
-      future.cancel(true);
+      if (lingers && !future.isDone()) {
+        CompletableFuture.delayedExecutor(LINGER_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .execute(() -> future.cancel(true));
+      } else {
+        future.cancel(true);
+      }
     }
   }
 

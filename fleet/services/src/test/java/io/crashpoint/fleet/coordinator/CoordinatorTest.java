@@ -3,6 +3,7 @@ package io.crashpoint.fleet.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.fleet.FleetSetup;
 import io.crashpoint.fleet.SyntheticCampaign;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AccessToken;
@@ -58,16 +59,7 @@ final class CoordinatorTest {
 
   @BeforeEach
   void startCoordinator() throws Exception {
-    Path script = Path.of(System.getProperty("crashpoint.root"), "deploy", "create-config");
-    assertThat(
-            new ProcessBuilder(
-                    script.toString(),
-                    directory.resolve("config").toString(),
-                    "127.0.0.1",
-                    "127.0.0.1")
-                .start()
-                .waitFor())
-        .isZero();
+    new FleetSetup(directory.resolve("config")).createSecrets(List.of("127.0.0.1"));
     settings =
         CoordinatorSettings.readDirectory(directory.resolve("config/coordinator"), "127.0.0.1", 0);
     ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));

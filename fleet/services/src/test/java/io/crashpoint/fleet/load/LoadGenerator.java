@@ -99,7 +99,7 @@ public final class LoadGenerator {
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
       LoadWorker worker = generator.new LoadWorker();
       worker.eventLoop.execute(worker::sendRequest);
-      Thread.sleep(7);
+      Thread.sleep(14);
     }
     PrintStream idleFile = new PrintStream(arguments[5], StandardCharsets.UTF_8);
     generator.eventLoops.scheduleAtFixedRate(
@@ -175,12 +175,8 @@ public final class LoadGenerator {
     private final String id = UUID.randomUUID().toString();
     private final EventLoop eventLoop = eventLoops.next();
 
-    /**
-     * The current connection is at the parity of {@code urlIndex}, and the other is the standby.
-     */
     private final List<WorkerConnection> connections =
-        List.of(createConnection(), createConnection());
-
+        urls.stream().map(url -> createConnection()).toList();
     private long nextStandbyMillis;
     private final List<URI> ownUrls = new ArrayList<>(urls);
     private int urlIndex;
@@ -221,7 +217,7 @@ public final class LoadGenerator {
 
     private void postRequest(byte[] body) {
       connections
-          .get(urlIndex % 2)
+          .get(urlIndex % urls.size())
           .sendRequest(
               ownUrls.get(urlIndex % urls.size()),
               "POST " + CoordinatorClient.API_PATH + CoordinatorClient.EXCHANGE_PATH,
@@ -272,7 +268,7 @@ public final class LoadGenerator {
         nextStandbyMillis =
             System.currentTimeMillis() + CoordinatorClient.STANDBY_INTERVAL.toMillis();
         connections
-            .get((urlIndex + 1) % 2)
+            .get((urlIndex + 1) % urls.size())
             .sendRequest(
                 ownUrls.get((urlIndex + 1) % urls.size()),
                 "GET /health",

@@ -41,6 +41,10 @@ final class WorkerConnection {
   private final String headers;
   private Channel channel;
   private URI connectedUrl;
+
+  /** Also after a timeout, which like the real client leaves the connection open. */
+  private boolean awaitsResponse;
+
   private CompletableFuture<Response> response;
 
   WorkerConnection(EventLoop eventLoop, SSLContext tls, String headers) {
@@ -51,11 +55,12 @@ final class WorkerConnection {
 
   CompletableFuture<Response> sendRequest(
       URI url, String methodAndPath, byte[] body, Duration timeout) {
-    if (response != null && !response.isDone()) {
+    if (awaitsResponse) {
       connectedUrl = null;
     }
     CompletableFuture<Response> pending = new CompletableFuture<>();
     response = pending;
+    awaitsResponse = true;
     byte[] head =
         "%s HTTP/1.1\r\nHost: %s\r\n%sContent-Length: %d\r\n\r\n"
             .formatted(methodAndPath, url.getAuthority(), headers, body.length)
@@ -68,12 +73,10 @@ final class WorkerConnection {
               (ChannelFutureListener)
                   opened -> opened.channel().writeAndFlush(Unpooled.wrappedBuffer(head, body)));
     }
-    Channel used = channel;
     Future<?> timer =
         eventLoop.schedule(
             () -> {
               pending.completeExceptionally(new TimeoutException(url + " timed out"));
-              used.close();
             },
             timeout.toMillis(),
             TimeUnit.MILLISECONDS);
@@ -123,6 +126,7 @@ final class WorkerConnection {
           && input.readableBytes() >= head.end() + Integer.parseInt(head.group(2))) {
         byte[] body = new byte[Integer.parseInt(head.group(2))];
         input.skipBytes(head.end()).readBytes(body);
+        awaitsResponse = false;
         response.complete(new Response(Integer.parseInt(head.group(1)), body));
       }
     }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -47,6 +51,25 @@ final class HttpTransferTest {
   @Test
   void outlastsTimeoutWhileBytesArrive() throws Exception {
     assertThat(downloadBody(BODY_BYTES, Duration.ofSeconds(5))).hasSize(BODY_BYTES);
+  }
+
+  @Test
+  void keepsConnectionOfSmallRequestThatTimedOut() throws Exception {
+    HttpClient client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      HttpRequest.Builder request =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getLocalPort()));
+      assertThatThrownBy(
+              () ->
+                  HttpTransfer.sendRequest(
+                      client, request, "POST", new byte[1], Duration.ofSeconds(1)))
+          .isInstanceOf(TimeoutException.class);
+      try (Socket socket = server.accept()) {
+        socket.setSoTimeout(1_000);
+        assertThatThrownBy(socket.getInputStream()::readAllBytes)
+            .isInstanceOf(SocketTimeoutException.class);
+      }
+    }
   }
 
   @Test

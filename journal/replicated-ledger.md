@@ -1,0 +1,57 @@
+# The replicated ledger
+
+## Problem
+
+`postgres-ha` was an election in bash and 15 patches of Patroni. It caused 46 bugs, five of which had no known fix, and a failover idled every
+worker for 21 to 30 s. The goal is 10,000 workers at about 1,000 results a second, and at most 5 s of idle time when any one control machine is killed or paused.
+
+## The store
+
+One fault decided it. One node lags while 200 keys are acknowledged, and all are killed. The leader returns on a copy with 100 keys, beside the
+lagging node, and the third starts later. Each system had three trials.
+
+| System | Failover from a paused leader | Keys with two nodes | With all three |
+|---|---|---|---|
+| Stock Patroni 3.0.2, strict synchronous mode | 24.0 to 24.1 s | 100 | 100 |
+| Stock etcd 3.4.23 | 1.0 to 1.5 s | 100 | 100 |
+| The bundled library, copy detection defeated | 1.2 to 1.8 s | Waits | 200 |
+
+The risk is that a bug of the library stops the fleet that looks for it, so coordinators should run a released build.
+
+A prototype kept SQLite in memory, and sent all workers to the leader. On two cores it stored 473 tasks a second for 1,000 workers, and collapsed
+with 10,000. It failed over in 2.7 s after a kill and 5.4 s after a pause. Its snapshots reached 282 MB, and paused a node for 2.6 s.
+
+## Decisions
+
+| Question | Chosen | Rejected, by reasoning unless a number is given |
+|---|---|---|
+| What a command is | The updates of a transaction that the leader has run, with the version that it read | The workers' requests. The scheduler would have to be deterministic, also across releases that replay an older log |
+| The leader's own transaction | It stays open, and applying its command commits it | Roll back and replay, as the prototype did, which makes every update twice |
+| Over 16 MiB in a command | Parts, which wait in a table | A file for the command. Applying it would then wait for the network |
+| A snapshot | SQLite's database file, while checkpoints of its write-ahead log are suspended | `serialize`, which is the pause above. `DB.backup`, which returned an error code in a transaction, and left an empty file whose restore erased every table |
+| Which values are files | Every BYTEA parameter of 64 KiB or more, below the tables' code | A list of columns, which a new table would miss |
+| Files in the other stores | None | Coordinators on PostgreSQL share no disk, and a SQLite ledger is backed up as one file. So no migration was needed |
+| When a file is deleted | 1,000 versions after its push, if no row names it | After a time. A pause or a clock jump between a push and its commit would lose it |
+| A follower's workers | It sends their requests to the leader in batches | Redirects. Each election would move all connections, and a load balancer would loop |
+| An empty directory | A lost disk. Only `fleet init` formats | Formatting when all are empty, which looks the same after a loss of all disks |
+
+The Raft library is now on the class path of the checker's JVM. A target's loader does not see it, and `ArchitectureIT` keeps the checker from calling it.
+
+## The bottleneck was the TLS handshake
+
+The first load generator shared one HTTP client, which pooled a few hundred plain connections. With one TLS connection for each of 10,000 workers, the fleet stored 595
+results in its first minute, and had 125,000 failed requests. A timeout closed a connection, and the next handshake delayed the other requests beyond their timeouts.
+
+On JDK 17 a P-256 signature takes 1.2 ms, its check 2.1 ms, and the key exchange 0.6 ms. RSA-2048 takes 2.0 and 0.07 ms, and Ed25519 1.0 and 1.2 ms, so another
+key type gains a coordinator nothing. A wrong guess was that the start script's compiler options slow these down: the times were the same without them.
+
+Four changes followed. The machine was overloaded throughout, so the gain of each alone is not measured.
+
+1. The timeout grows from the second consecutive one, and no longer after a round of all coordinators.
+2. Each client has its own order of coordinators, so the workers of a failed one spread over the others.
+3. A worker keeps a standby connection to its next coordinator. With only the first two changes, one kill of the leader idled a worker for 59 s, at a load average of 120 on 32 cores.
+4. An exchange that times out keeps its connection, so that a late answer returns it to the pool.
+
+A worker's timeout went from 5 to 3.2 s, since a paused coordinator idles it for that long.
+
+## Measurements
