@@ -89,3 +89,8 @@ A node that returns at another address could be a step or a setting. A step woul
 The setting `network.new_address_percent` reaches every restart, and draws from a stream for each node and start, so removing steps does not
 change the other draws. It shrinks only as a whole. A name resolves to the new address at once: the JDK's cache of 30 seconds is not
 simulated, since it only delays a correct library.
+
+## The long stalls on gRPC, again
+
+75 generated runs of the Ratis example on gRPC did not reproduce either spin. The longest took 68 seconds as the first run of its JVM, and the next
+longest 14. A socket write is still charged as one event. I left that alone, since no run showed that it matters.

@@ -54,3 +54,54 @@ Among equal logs the highest id wins, so `elect` gives the candidates one more w
 
 One client for a whole incarnation retries every second while its server does not serve. Its exception then named every stall in the
 prototype. So a session now lasts only while the server serves.
+
+## Client processes
+
+With client processes in every run, 14 generated runs had about three times the events of earlier ones. ZooKeeper's own rules need no
+client process, so above the level `CLIENTS` they run in a quarter of the generated runs (`traffic.client_processes`).
+
+## Campaigns
+
+The default campaign on 3.9.6, on JDK 25 and a shared machine:
+
+| Seed | Runs | CPU seconds | Violated | Inconclusive | Errors |
+|---|---|---|---|---|---|
+| 7, an earlier build | 3,056, then stopped | About 4,100 | 1,034 | 1 | 0 |
+| 8 | 5,000 | 3,909 | 1,322, in 51 findings | 6 (0.12%) | 0 |
+
+The goal was at most 0.1% inconclusive. The report shows five of the six: each is a probe's violation that the same crash in the cluster does
+not show. I guess that the probe is judged against a history that was saved only after the crash point, but did not check.
+The first hundred runs cost about 8 CPU seconds each, since nearly every one violates and is attributed before masks apply.
+40 generated runs with process kills had equal digests on JDK 17 and 25.
+
+The first campaign grew to 17 GB beside a heap of 3 GB. Each incarnation had its own pool of Netty's 4 MiB chunks. With chunks of 128 KiB,
+the second stayed at 5.8 GB as far as I watched it, to run 2,200.
+
+## Reading the findings
+
+The [list of bugs](../examples/findings/zookeeper.md) comes from one or more runs of each kind of symptom, not from all 51 findings.
+
+- One alarm was false: the adapter's own edit of a removed server's configuration threw.
+- The prototype left "a crash erases the proposed voters" undecided. A script now shows two clusters that both acknowledge writes (Z5).
+- I assumed that ZooKeeper activates only committed voters. Z16 shows otherwise. The model takes the first activation for saved, so after Z16 it
+  can blame another node's recovery. The run has a real bug, but the finding may name the wrong one.
+- Z9 and Z7 share the signature `Error in ServiceUtils.static`, because a signature omits the exit status.
+- Two stalls were not traced to the end: those whose signatures name `NIOServerCnxn.readLength` and `QuorumCnxManager.initiateConnection`.
+  Both occur during a voter change. The first name comes from clients that call a server without a leader.
+
+## Fixed bugs of older releases
+
+Each campaign had 100 to 200 seconds on three busy cores.
+
+| Bug | Release | Runs | Result |
+|---|---|---|---|
+| 2332 | 3.9.2 | 164 | Found in run 5 |
+| 2872 | 3.5.9 | 82 | Found in run 8 |
+| 4269 | 3.7.0 | 52 | Found in run 11 |
+| 4712 | 3.9.2 | 164 | Not credited. Its symptoms are those of Z2 and Z6, so it needs a control with only that fix |
+| 3642 | 3.6.2 | 40 | The campaign [ran out of heap](bugs/old-netty-retains-incarnations.md) |
+| 4925, 2778 | 3.9.3, 3.5.4-beta | None | The adapter builds for them, but no campaign ran |
+| 2080 | 3.5.2-alpha | None | That release has no `getQuorumPeer` to override, and no `ZooKeeperAdmin` |
+
+Only storage bugs have masks, and all divergences share three signatures. So Z6, which every release has, will hide 4712 and 4925 in a report
+even when a run meets them.
