@@ -43,23 +43,22 @@ class ConfigReferenceTest {
                     option ->
                         List.of(
                             quoteCode(option.getKey()),
-                            option.getType().describe(),
+                            describeType(option.getType()),
                             option.getDefaultText(),
                             option.getDescription())));
     text =
         replaceTable(
             text,
             "settings",
-            "Key | Values | Scripted | Generated | Full-size | Meaning",
+            "Key | Values | Scripted | Generated | Meaning",
             Settings.listSettings().stream()
                 .map(
                     setting ->
                         List.of(
                             quoteCode(setting.getKey()),
-                            setting.getType().describe(),
+                            describeType(setting.getType()),
                             formatDefaults(setting, Setting.Defaults.SIMPLEST),
                             formatDefaults(setting, Setting.Defaults.GENERATED),
-                            formatDefaults(setting, Setting.Defaults.FULL_SIZE),
                             setting.getDescription())));
     text =
         replaceTable(
@@ -87,7 +86,7 @@ class ConfigReferenceTest {
                     parameter ->
                         List.of(
                             quoteCode(parameter.key()),
-                            parameter.type().describe(),
+                            describeType(parameter.type()),
                             formatDefault(parameter))));
     text =
         replaceSection(
@@ -147,7 +146,18 @@ class ConfigReferenceTest {
   private static <T> String formatDefaults(Setting<T> setting, Setting.Defaults kind) {
     return setting.getDefaultChoices(kind).stream()
         .map(setting.getType()::format)
+        .distinct()
         .collect(Collectors.joining(", "));
+  }
+
+  /** Omits the words that the bounds or the choices imply. */
+  private static String describeType(ValueType<?> type) {
+    return type.describe()
+        .replace("one of false, true", "boolean")
+        .replaceFirst("^a(n integer)? percentage from (\\d+) to (\\d+)$", "$2-$3%")
+        .replaceFirst("^(?:an integer|a duration) from (\\S+) to (\\S+)$", "$1-$2")
+        .replaceFirst("^a size from (\\S+) to (\\S+)$", "size, $1-$2")
+        .replaceFirst("^one of ", "");
   }
 
   private static String quoteCode(String text) {
