@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backups, restores and several lost disks: the good library passes, and each mutant fails. */
 class BackupRestoreIT {
@@ -30,6 +31,12 @@ class BackupRestoreIT {
       library: {pre_vote: false},
       steps: [{elect: A}, {write: 5}, back_up, {crash: all}, {elect: B}, {write: 3},
         {restore: {survivors: all}}, {wait: 50ms}, deliver_old, {write: 3}, {wait: 2s}]
+      """;
+
+  private static final String TWO_LOST_DISKS =
+      """
+      cluster: {voters: 5},
+      steps: [{elect: A}, {write: 2}, {catch_up: all}, {isolate: [B, C]}, {lose_disk: B}, {lose_disk: C}, %s]
       """;
 
   @TempDir Path directory;
@@ -58,6 +65,16 @@ class BackupRestoreIT {
             Rule.BACKUP_LOST,
             "destroyed the previous one",
             "steps: [{write: 5}, back_up, {back_up: {truncated: true}}]"),
+        new Case(
+            "kinds/refused-export-deletes-previous-backup",
+            Rule.BACKUP_LOST,
+            "destroyed the previous one",
+            "steps: [{write: 3}, back_up, restore, {write: 3}, {export: {mixed: true}}]"),
+        new Case(
+            "kinds/backup-never-opens",
+            Rule.NO_PROGRESS,
+            "opened no requested backup",
+            "steps: [{write: 3}, check_steady_state]"),
         new Case(
             "kinds/restore-marks-completion-first",
             Rule.CANNOT_RESTART,
@@ -172,6 +189,30 @@ class BackupRestoreIT {
             """);
 
     assertThat(outcome.message()).contains("no minority of the voters A,B,C");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"requested", "committed"})
+  void withheldVoterChangeIsInconclusive(String stage) {
+    RunOutcome outcome =
+        runScript(
+            TWO_LOST_DISKS.formatted("{change_voters: {to: [A, B, C], until: " + stage + "}}"));
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("the voters A,B,C were not requested, because B,C");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"check_steady_state|PASS", "{settle_under_load: [A, B, C]}|INCONCLUSIVE"})
+  void withheldVoterChangeIsNoStall(String step, Verdict expectedVerdict) {
+    String script = TWO_LOST_DISKS.formatted(step);
+    Path library = Launcher.buildMutant("legal/repaired-node-not-reported-eligible");
+
+    assertThat(runScript(script).verdict()).isEqualTo(Verdict.PASS);
+    RunOutcome outcome = runScript(script, library);
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(expectedVerdict);
   }
 
   @Test

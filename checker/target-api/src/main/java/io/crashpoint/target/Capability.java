@@ -97,8 +97,8 @@ public enum Capability {
 
   /**
    * Without faults, a leader stays in office, the snapshot interval takes effect, and a request for
-   * a snapshot, a leadership transfer or a voter change is carried out if it is repeated, with no
-   * further write.
+   * a snapshot, a leadership transfer, a voter change or an online backup is carried out if it is
+   * repeated, with no further write.
    */
   STEADY_STATE,
 

@@ -93,6 +93,7 @@ public enum Precondition {
   REQUESTED_SNAPSHOT(Rule.NO_PROGRESS, "a request for a snapshot without faults"),
   REQUESTED_REMOVAL(Rule.NO_PROGRESS, "a request for a follower's removal without faults"),
   REQUESTED_TRANSFER(Rule.NO_PROGRESS, "a request for a leadership transfer without faults"),
+  REQUESTED_BACKUP(Rule.NO_PROGRESS, "a request for an online backup without faults"),
   IDLE_VOTER_CHANGE(Rule.NO_PROGRESS, "a voter change in an idle cluster"),
   PROMOTION(Rule.NO_PROGRESS, "a leader's append of a new voter"),
   RECOVERY_ON_FULL_DISK(Rule.NO_PROGRESS, "a recovery's write to a full disk"),

@@ -79,11 +79,8 @@ final class DiskLossBudget {
     return refusal;
   }
 
-  /**
-   * Returns whether {@code voters} may be requested of {@code leader} now. If so, they count as in
-   * force for the rest of the run, since a request may take effect at any later time.
-   */
-  boolean admitRequest(ConsensusGroup group, ClusterNode leader, long voters) {
+  /** Returns why {@code voters} may not be requested of {@code leader} now, or null. */
+  @Nullable String findWithholdingCause(ConsensusGroup group, ClusterNode leader, long voters) {
     missedIndexesByNode
         .entrySet()
         .removeIf(entry -> hasCaughtUp(group, entry.getKey(), entry.getValue()));
@@ -92,11 +89,18 @@ final class DiskLossBudget {
     long laggingMembers =
         missedIndexesByNode.keySet().stream().mapToLong(NodeSet::createSingleton).sum()
             & (known.voters() | known.outgoingVoters() | known.learners());
-    if (Long.bitCount(laggingMembers & voters) > 1 && !isMinority(laggingMembers, voters)) {
-      return false;
+    if (Long.bitCount(laggingMembers & voters) <= 1 || isMinority(laggingMembers, voters)) {
+      return null;
     }
+    return "the voters %s were not requested, because %s lost their disks and were not yet caught up and quorum-eligible"
+        .formatted(NodeSet.formatNodes(voters), NodeSet.formatNodes(laggingMembers & voters));
+  }
+
+  /**
+   * A request may take effect at any later time, so {@code voters} count for the rest of the run.
+   */
+  void recordRequest(long voters) {
     indexesByVoters.put(voters, Long.MAX_VALUE);
-    return true;
   }
 
   private boolean hasCaughtUp(ConsensusGroup group, int id, long missedIndex) {

@@ -8,6 +8,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes every membership request of a group, and enforces {@link Capability#KEEPS_MEMBERS}.
@@ -56,13 +57,26 @@ public final class MembershipRequests {
     voterRequestListener = listener;
   }
 
+  /**
+   * Returns why {@link #changeVoters} would withhold {@code voters} from the leader, or null. The
+   * library is not at fault for a change that it was never asked for.
+   */
+  public @Nullable String findWithholdingCause(long voters) {
+    ClusterNode leader = group.getLeader();
+    return leader == null ? null : getBudget().findWithholdingCause(group, leader, voters);
+  }
+
+  private DiskLossBudget getBudget() {
+    return group.getCluster().getDiskFaults().getBudget();
+  }
+
   /** Does nothing without a leader, or while lost disks would be no minority of {@code voters}. */
   public void changeVoters(long voters) {
     ClusterNode leader = group.getLeader();
-    if (leader == null
-        || !group.getCluster().getDiskFaults().getBudget().admitRequest(group, leader, voters)) {
+    if (leader == null || findWithholdingCause(voters) != null) {
       return;
     }
+    getBudget().recordRequest(voters);
     voterRequestListener.accept(leader, voters);
     requiredVoters &= voters;
     unaffectedSpares &= ~voters;

@@ -49,7 +49,12 @@ final class RequiredDeclarations {
       case WORKLOAD_REPLAY, WORKLOAD_INVARIANTS -> !workloads.isEmpty();
       case WORKLOAD_RESULT, WORKLOAD_QUERY, WORKLOAD_RETRY ->
           workloads.stream().anyMatch(ServiceWorkload.class::isInstance);
-      case RESTORED_CLUSTER, RESTORED_VOTERS, SAVED_BACKUP, TOOL_CALL, FOREIGN_DIRECTORY ->
+      case RESTORED_CLUSTER,
+          RESTORED_VOTERS,
+          SAVED_BACKUP,
+          TOOL_CALL,
+          FOREIGN_DIRECTORY,
+          REQUESTED_BACKUP ->
           workloads.isEmpty() && !target.hasClients();
       case FOREIGN_TERM -> workloads.isEmpty() && !target.hasClients() && !target.usesSockets();
       default -> true;
@@ -107,9 +112,15 @@ final class RequiredDeclarations {
                   listMissing(Capability.LEARNERS, Capability.KEEPS_MEMBERS));
           case RESTORED_CLUSTER, RESTORED_VOTERS, SAVED_BACKUP, TOOL_CALL ->
               listUnless(target.getBackupTools() != null, "getBackupTools");
-          case FOREIGN_TERM -> listMissingIdentity();
+          case REQUESTED_BACKUP ->
+              concatenate(
+                  listMissing(ClaimLevel.LEADERS, Capability.STEADY_STATE),
+                  listMissingFeature(BackupTools.Feature.ONLINE_BACKUP));
+          case FOREIGN_TERM -> listMissingFeature(BackupTools.Feature.CLUSTER_IDENTITY);
           case FOREIGN_DIRECTORY ->
-              concatenate(listMissingIdentity(), listMissing(Capability.LOST_DISK_RECOVERY));
+              concatenate(
+                  listMissingFeature(BackupTools.Feature.CLUSTER_IDENTITY),
+                  listMissing(Capability.LOST_DISK_RECOVERY));
           case FAULT_CYCLE -> listMissingRetention();
           case BOUNDED_LOG ->
               concatenate(
@@ -140,12 +151,11 @@ final class RequiredDeclarations {
             method -> method.getName().equals("freesSpaceBeforeWriting") && !method.isDefault());
   }
 
-  private Stream<String> listMissingIdentity() {
+  private Stream<String> listMissingFeature(BackupTools.Feature feature) {
     BackupTools tools = target.getBackupTools();
     return tools == null
         ? Stream.of("getBackupTools")
-        : listUnless(
-            tools.getFeatures().contains(BackupTools.Feature.CLUSTER_IDENTITY), "CLUSTER_IDENTITY");
+        : listUnless(tools.getFeatures().contains(feature), feature.name());
   }
 
   private Stream<String> listMissingRetention() {

@@ -63,7 +63,12 @@ public final class LoadCheck {
   private boolean faultOccurred;
   private boolean interrupted;
   private long nextSnapshotMicros;
-  private @Nullable String settingConflict;
+
+  /** Why the latest request for a voter change did not reach the leader; null if it did. */
+  private @Nullable String withholdingCause;
+
+  /** Why a stall is no violation. */
+  private @Nullable String undecidedCause;
 
   public LoadCheck(RunContext context, ConsensusGroup group, Clients clients, Recorder recorder) {
     this.context = context;
@@ -99,7 +104,7 @@ public final class LoadCheck {
     PacedWriter writer = new PacedWriter(context, clients);
     Runnable sendRequests = () -> sendRequests(voters, request, writer);
     while (!queue.isHalted()
-        && settingConflict == null
+        && undecidedCause == null
         && validator.getFirstViolation() == null
         && !cluster.excuseStallByDamage()
         && !liveness.stalls.hasLastingStall()
@@ -118,8 +123,8 @@ public final class LoadCheck {
     validator.recordPrecondition(Precondition.LOAD_VOTER_CHANGE, checked && changeRequired);
     group.getTrace().removeObserver(observer);
     cluster.setSettling(false);
-    if (settingConflict != null) {
-      recorder.getStatistics().setUndecidedStall(settingConflict);
+    if (undecidedCause != null) {
+      recorder.getStatistics().setUndecidedStall(undecidedCause);
     } else if (undecided) {
       recorder.getStatistics().setUndecidedStall(THROTTLED_PROBLEM);
     }
@@ -162,6 +167,7 @@ public final class LoadCheck {
     if (!areVotersCommitted(voters)) {
       long nextVoters =
           request.selectVoters(validator.getSavedConfiguration(), queue.getNowMicros());
+      withholdingCause = group.getMembershipRequests().findWithholdingCause(nextVoters);
       group.getMembershipRequests().changeVoters(nextVoters);
     }
     if (admitted && queue.getNowMicros() >= nextSnapshotMicros) {
@@ -252,8 +258,8 @@ public final class LoadCheck {
   }
 
   private void reportStall(LivenessCheck liveness, WaitResult result) {
-    settingConflict = findSettingConflict();
-    if (settingConflict != null) {
+    undecidedCause = findSettingConflict();
+    if (undecidedCause != null) {
       return;
     }
     StallReporter stalls = liveness.stalls;
@@ -268,6 +274,8 @@ public final class LoadCheck {
     } else if (lagging != 0) {
       stalls.reportReplicationStall(
           result, cluster.getNode(Long.numberOfTrailingZeros(lagging)), LAGGING_PROBLEM);
+    } else if (withholdingCause != null) {
+      undecidedCause = "settle_under_load is undecided: " + withholdingCause;
     } else {
       stalls.reportStall(result, group.getLeader(), "the requested voter change did not commit");
     }

@@ -8,12 +8,15 @@ import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
+import io.crashpoint.simulator.restore.BackupSupport;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.NodeSet;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -21,7 +24,7 @@ import java.util.stream.LongStream;
 
 /**
  * What a cluster owes once it has recovered from all faults: elections and installs end, and the
- * operator's requests for snapshots, for a voter change and for a leadership transfer are carried
+ * operator's requests for snapshots, a voter change, a leadership transfer and a backup are carried
  * out.
  */
 public final class SteadyStateCheck {
@@ -43,6 +46,7 @@ public final class SteadyStateCheck {
 
   private long nextRequestMicros;
   private boolean faultFree = true;
+  private boolean backupOpened;
   private long disruptingFollower;
   private long lastAppliedIndex;
   private long unappliedWriteCount;
@@ -90,6 +94,7 @@ public final class SteadyStateCheck {
               .createRandom("successor", 0)
               .drawElement(group.selectNodes(Nodes.createNamed(followers))));
     }
+    requireBackup();
     cluster.setSettling(false);
   }
 
@@ -186,6 +191,9 @@ public final class SteadyStateCheck {
       return;
     }
     long voters = previousVoters & ~Long.highestOneBit(getFollowers());
+    if (group.getMembershipRequests().findWithholdingCause(voters) != null) {
+      return;
+    }
     requireCondition(
         Precondition.REQUESTED_REMOVAL,
         Objects.requireNonNullElse(
@@ -206,6 +214,31 @@ public final class SteadyStateCheck {
                 || !NodeSet.contains(group.getSavedVoters(), successor.getId()),
         () -> callLeader(library -> library.transferLeadership(successor.getId())),
         "the requested leadership transfer to the node did not happen");
+  }
+
+  /** Any one request may be refused, so only this check notices a backup that never opens. */
+  private void requireBackup() {
+    if (BackupSupport.findNoOnlineBackupCause(context, cluster) == null) {
+      ClusterNode leader = Objects.requireNonNullElse(group.getLeader(), cluster.getNode(0));
+      requireCondition(
+          Precondition.REQUESTED_BACKUP,
+          leader,
+          () -> backupOpened,
+          () ->
+              callLeader(
+                  library ->
+                      library.openBackup().thenAccept(backup -> closeBackup(leader, backup))),
+          "the leader opened no requested backup");
+    }
+  }
+
+  private void closeBackup(ClusterNode node, InputStream backup) {
+    backupOpened = true;
+    try {
+      backup.close();
+    } catch (IOException exception) {
+      node.writeLog("cannot close a backup: " + exception + "\n");
+    }
   }
 
   private void callLeader(Consumer<TargetNode> call) {

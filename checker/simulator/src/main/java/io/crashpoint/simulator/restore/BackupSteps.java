@@ -6,7 +6,6 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.state.Quorums;
-import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.RandomStream;
@@ -33,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class BackupSteps {
   private static final String DAMAGED = "a node may hold damaged data";
 
-  /** An online backup is held in one array. */
-  private static final long MAX_ONLINE_BYTES = 256 << 20;
-
   private static final Set<CallKind> CHANGING_CALLS =
       Set.of(CallKind.WRITE, CallKind.TRUNCATE, CallKind.RENAME, CallKind.DELETE);
 
@@ -52,11 +48,9 @@ final class BackupSteps {
   }
 
   @Nullable String saveOnlineBackup(Step.BackUp step, RandomStream random) {
-    if (!tools.hasFeature(Feature.ONLINE_BACKUP)) {
-      return "the target's backup tools lack ONLINE_BACKUP";
-    } else if (context.getSetting(ClusterSettings.SNAPSHOT_BYTES) + context.getValueBytes()
-        > MAX_ONLINE_BYTES) {
-      return "the state may exceed " + MAX_ONLINE_BYTES + " bytes";
+    String cause = BackupSupport.findNoOnlineBackupCause(context, group.getCluster());
+    if (cause != null) {
+      return cause;
     }
     if (step.nodes().leader() || step.nodes().all()) {
       group.waitForLeader();
@@ -101,7 +95,6 @@ final class BackupSteps {
                     .saveBackup(
                         new ByteArrayInputStream(bytes, 0, length), root.resolve(BackupFile.NAME)));
     if (truncated && !result.returned() && !result.hung()) {
-      requireEarlierBackup(result.image());
       return step.truncated() ? null : "the stream ended early";
     }
     return finishBackup("backup", result);
@@ -184,7 +177,12 @@ final class BackupSteps {
   }
 
   private ToolProcess.Result replaceFile(ToolProcess.Call call) {
-    return tools.repeatTool(-1L, operator.backup.disk(), call, this::requireEarlierBackup);
+    ToolProcess.Result result =
+        tools.repeatTool(-1L, operator.backup.disk(), call, this::requireEarlierBackup);
+    if (!result.returned() && !result.hung()) {
+      requireEarlierBackup(result.image());
+    }
+    return result;
   }
 
   /** An attempt that did not return must leave the saved backup, or a complete new one. */

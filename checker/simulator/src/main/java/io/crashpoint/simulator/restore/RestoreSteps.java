@@ -1,7 +1,6 @@
 package io.crashpoint.simulator.restore;
 
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
@@ -52,30 +51,13 @@ public final class RestoreSteps {
 
   /** Returns why {@code step} is incomplete, or null. */
   public @Nullable String runStep(Step.Restoring step, int stepIndex) {
-    String cause = findUnsupportedCause();
+    String cause = BackupSupport.findUnsupportedCause(context, cluster);
     cause = cause == null ? dispatchStep(step, stepIndex) : cause;
     if (cause != null && step instanceof Step.RestoreFault) {
       cluster.getFaultInjector().recordSkippedStep(step, stepIndex, cause);
       return null;
     }
     return cause;
-  }
-
-  private @Nullable String findUnsupportedCause() {
-    if (context.target().getTarget().getBackupTools() == null) {
-      return "the target has no backup tools";
-    } else if (context.getWorkload() != null) {
-      return "the replay of a workload cannot follow a restore";
-    } else if (context.target().getTarget().hasClients()) {
-      return "the history of client processes cannot follow a restore";
-    } else if (context.target().getTarget().keepsOwnSnapshots()) {
-      return "a state in the library's own snapshots cannot be compared with a backup";
-    } else if (context.getSetting(ClusterSettings.UPGRADE_FROM) != 0) {
-      return "a run with an upgrade cannot have a restore";
-    }
-    return cluster.getGroups().size() > 1
-        ? "a run with several groups cannot have a restore"
-        : null;
   }
 
   private @Nullable String dispatchStep(Step.Restoring step, int stepIndex) {

@@ -17,6 +17,7 @@ import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +148,9 @@ final class VoterChangeSteps {
   private @Nullable String attemptChange(long voters, ChangeStage stage, long previousVoters) {
     if (stage == ChangeStage.REQUESTED) {
       group.getMembershipRequests().changeVoters(voters);
-      return group.getLeader() == null ? LeaderSteps.NO_LEADER : null;
+      return group.getLeader() == null
+          ? LeaderSteps.NO_LEADER
+          : group.getMembershipRequests().findWithholdingCause(voters);
     }
     boolean appendOnly = stage == ChangeStage.FIRST_APPENDED;
     BooleanSupplier reached =
@@ -174,9 +177,11 @@ final class VoterChangeSteps {
     if (reached.getAsBoolean()) {
       return null;
     }
-    return "the saved configuration was still "
-        + validator.getSavedConfiguration()
-        + (group.getLeader() == null ? " and " + LeaderSteps.NO_LEADER : "");
+    return Objects.requireNonNullElse(
+        group.getMembershipRequests().findWithholdingCause(voters),
+        "the saved configuration was still "
+            + validator.getSavedConfiguration()
+            + (group.getLeader() == null ? " and " + LeaderSteps.NO_LEADER : ""));
   }
 
   private boolean hasLeaderOtherVoters(long voters) {
