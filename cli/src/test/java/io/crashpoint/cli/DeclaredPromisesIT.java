@@ -138,15 +138,7 @@ class DeclaredPromisesIT {
   @MethodSource("listPromiseCases")
   void acceptsTheSameBehaviourWithoutThePromise(Case testCase) {
     try (Build build = loadBuild("raft", Launcher.buildMutant(testCase.patch()))) {
-      Target undeclared =
-          new ForwardingTarget(build.target().getTarget()) {
-            @Override
-            public Set<Capability> getCapabilities() {
-              Set<Capability> capabilities = EnumSet.copyOf(super.getCapabilities());
-              capabilities.remove(testCase.promise());
-              return capabilities;
-            }
-          };
+      Target undeclared = removeCapability(build, testCase.promise());
 
       assertThat(runWithTarget(build, undeclared, testCase.script()).verdict())
           .isEqualTo(Verdict.PASS);
@@ -205,6 +197,31 @@ class DeclaredPromisesIT {
     RunOutcome outcome = runScript(script);
 
     assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void losesASecondDiskOnlyWithThePromise() {
+    String script = "cluster: {voters: 5}, steps: [{write: 2}, {lose_disk: B}, {lose_disk: C}]";
+    try (Build build = loadBuild("raft")) {
+      assertThat(runScript(build, script).verdict()).isEqualTo(Verdict.PASS);
+
+      RunOutcome outcome =
+          runWithTarget(build, removeCapability(build, Capability.MINORITY_DISK_LOSS), script);
+
+      assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(outcome.message()).contains("a cluster loses at most one disk");
+    }
+  }
+
+  private static Target removeCapability(Build build, Capability capability) {
+    return new ForwardingTarget(build.target().getTarget()) {
+      @Override
+      public Set<Capability> getCapabilities() {
+        Set<Capability> capabilities = EnumSet.copyOf(super.getCapabilities());
+        capabilities.remove(capability);
+        return capabilities;
+      }
+    };
   }
 
   private static RunOutcome runWithTarget(Build build, Target target, String script) {
