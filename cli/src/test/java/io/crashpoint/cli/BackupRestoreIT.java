@@ -3,6 +3,12 @@ package io.crashpoint.cli;
 import static io.crashpoint.cli.ScriptRuns.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.step.Step;
+import java.util.stream.IntStream;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.simulator.RunOutcome;
@@ -176,6 +182,26 @@ class BackupRestoreIT {
                 .assertStatus(1)
                 .output())
         .contains("backup-lacks-writes");
+  }
+
+  /** The throttle is sized for a state without such a command, whose download would be a stall. */
+  @Test
+  void generatedRunsThrottleNoSofaJRaftSnapshotWithALargeCommand() {
+    try (Build build = ScriptRuns.loadBuild("sofajraft")) {
+      ScenarioFactory factory =
+          new ScenarioFactory(
+              ConfigReader.parse("config.yaml", "faults: {restore_percent: 100}"),
+              build.target().getTarget(),
+              build.id());
+
+      assertThat(
+              IntStream.range(0, 1000)
+                  .mapToObj(index -> factory.createScenario(Schedule.createFresh(0, index)))
+                  .filter(scenario -> "true".equals(scenario.library().get("snapshot_throttle")))
+                  .flatMap(scenario -> scenario.steps().stream()))
+          .anyMatch(Step.Restore.class::isInstance)
+          .noneMatch(step -> step instanceof Step.WriteSized write && write.bytes() > 100_000);
+    }
   }
 
   @Test
