@@ -55,5 +55,5 @@ to the interface, the library's settings. In 235 runs with a restore it broke no
 
 ## Not covered
 
-- An online backup that is always refused is no violation, because a refusal may be legal at any one time.
+- An online backup that is always refused, unless the target declares `STEADY_STATE` ([a later test](blind-restore-score.md)).
 - An export of a running or damaged directory, and a start on a half-restored one.
