@@ -2,7 +2,7 @@
 
 - State: not a bug
 - Found by: an independent model tester who audited the promises
-- Test: `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit`, `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger`
+- Test: `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester who audited the promises
-- Test: `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

@@ -1,8 +1,8 @@
 # A clone without space and a rewind wait for each other
 
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `StoreRewindCheck.rewindsOrFreesSpaceForClone`, an expected failure
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 
@@ -14,6 +14,10 @@ The rewind [waits for the clone](unfinished-clone-permits-rewind.md). The clone 
 [deleted](failed-rewind-fills-disk.md) only once the other two can commit.
 
 ## Fix
+
+The scripts of the PostgreSQL store are deleted. The replicated ledger has no clone and no rewind, and trusts no restarted disk until it has caught up.
+
+## Earlier attempts
 
 None. The second copy of a commit is either in the former primary's log or in `postgres.damaged`, whose server cannot report what it holds.
 The rewind destroys the first, and the deletion destroys the second. Either can leave a commit on the primary's disk alone, so both waits stay.

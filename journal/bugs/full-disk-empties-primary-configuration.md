@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester who tried faults from public reports
-- Test: `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

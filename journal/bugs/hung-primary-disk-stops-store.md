@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester who tried faults from public reports
-- Test: `StoreFailoverCheck.replacesPrimaryThatCannotWrite`, `HealthTest.failsWhileLedgerReadsButCannotWrite`
+- Test: `HealthTest.failsWhileLedgerReadsButCannotWrite`
 
 ## Symptom
 

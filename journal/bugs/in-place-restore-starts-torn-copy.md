@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `StoreRestoreCheck.clonesMemberWithUnusableDirectory`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

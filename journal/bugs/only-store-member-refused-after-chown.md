@@ -1,8 +1,8 @@
 # A store of one member needs an operator if it crashes right after `chown -R`
 
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 
@@ -14,6 +14,10 @@
 The restore can be [a torn copy](restore-with-cp-starts-torn-copy.md), and an only member has no peer to compare it with.
 
 ## Fix
+
+The scripts of the PostgreSQL store are deleted. The replicated ledger has no clone and no rewind, and trusts no restarted disk until it has caught up. A fleet on one machine uses SQLite.
+
+## Earlier attempts
 
 None. One attempt accepted such a directory, and then served 0 of 100 rows after a restore. The refusal is the lesser fault.
 A marker file does not help, since the restore replaces it too.

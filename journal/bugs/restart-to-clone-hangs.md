@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: CI
-- Test: `StoreShutdownCheck.stopsPatroniLoggerAfterSigtermDuringLogCall`, `StoreShutdownCheck.clonesMemberWhosePatroniDoesNotExit`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` checks the connection's options
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: CI
-- Test: `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `StoreRewindCheck.keepsDirectorySuspectAfterRewind`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

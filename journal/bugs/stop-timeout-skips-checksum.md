@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `ProcessSupervisorTest.waitsForChildWithLongerStopTimeout`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

@@ -1,8 +1,8 @@
 # Two members that both need a rewind wait for each other
 
-- State: open
+- State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `StoreRewindCheck.rewindsOneOfTwoDivergedMembers`, an expected failure
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 
@@ -14,6 +14,10 @@ The third was elected, but committed nothing in 150 s.
 `check-rewind` needs a standby that has caught up, and neither can before its rewind.
 
 ## Fix
+
+The scripts of the PostgreSQL store are deleted. The replicated ledger has no clone and no rewind, and trusts no restarted disk until it has caught up.
+
+## Earlier attempts
 
 None. An attempt let a member rewind if a trusted standby was on a later timeline. The tester's script then passed, but the change was dropped:
 

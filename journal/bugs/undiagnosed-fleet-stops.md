@@ -1,8 +1,8 @@
 # Three stops of a fleet were never diagnosed
 
-- State: open
+- State: fixed
 - Found by: a benchmark
-- Test: `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes
+- Test: `ReplicaFaultCheck.losesAndRepeatsNothing` repeats the faults of the first and the third; `StalledTasksTest`
 
 ## Symptom
 
@@ -35,3 +35,6 @@ Later bugs stop a fleet too, but none is a proven cause:
 Two ways to stop are closed: an `OutOfMemoryError` ended the dispatcher, and an `UncheckedIOException` left a task held.
 Nothing shows that either was the cause. A task without progress now moves to another worker after 20 s, and a hung
 coordinator exits with its stack. A campaign's page names its oldest open task with the worker and the age, so another stop can be diagnosed.
+
+The first and the third stop followed a fault of the PostgreSQL store, which is [deleted](../replicated-ledger.md), as is the code of the second.
+Every suspect above is fixed or deleted too. That closes the bug by replacement: the causes stay unknown, and cannot be found any more.

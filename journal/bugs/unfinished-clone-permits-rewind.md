@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester of the fixes
-- Test: `StoreCloneCheck.permitsNoRewindForLogStreamOfClone`
+- Test: None; the code is [deleted](../replicated-ledger.md)
 
 ## Symptom
 

@@ -37,7 +37,7 @@ final class FleetCommand {
 
   @Command(
       name = "up",
-      description = "Runs a store, coordinators and workers until it is interrupted.")
+      description = "Runs coordinators and workers until it is interrupted.")
   void startFleet(
       @Option(
               names = "--data",
@@ -59,7 +59,7 @@ final class FleetCommand {
               names = "--store",
               paramLabel = "NAME",
               defaultValue = "sqlite",
-              description = "sqlite (default), replicated, postgres or postgres-ha.")
+              description = "sqlite (default) or replicated.")
           String storeName,
       @Option(
               names = "--from",

@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,15 +35,13 @@ final class PostgresLedgerCheck {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   private Path directory;
 
-  private TestStore store;
+  private TestPostgres store;
   private Ledger ledger;
 
   @BeforeEach
   void startStore() throws Exception {
-    store = new TestStore(directory, 1);
-    store.startMembers(0);
-    store.waitUntilReady();
-    store.queryPrimary("ALTER DATABASE crashpoint SET client_min_messages = error");
+    store = new TestPostgres(directory);
+    store.runQuery("ALTER DATABASE crashpoint SET client_min_messages = error");
     openLedger();
   }
 
@@ -64,7 +63,7 @@ final class PostgresLedgerCheck {
 
   @Test
   void countsChangedRowsIfUrlEnablesBatchRewriting() throws Exception {
-    try (Ledger rewriting = Ledger.openUrl(store.readUrl() + "&reWriteBatchedInserts=true")) {
+    try (Ledger rewriting = Ledger.openUrl(store.getUrl() + "&reWriteBatchedInserts=true")) {
       int[] changedCounts =
           rewriting
               .database()
@@ -80,7 +79,7 @@ final class PostgresLedgerCheck {
   @Test
   void failsCommitWhoseWaitForStandbyIsCancelled() throws Exception {
     Future<?> commit = startUnreplicatedCommit();
-    store.queryPrimary(
+    store.runQuery(
         "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
     assertThatThrownBy(commit::get)
         .hasMessageContaining("canceling wait for synchronous replication");
@@ -105,7 +104,7 @@ final class PostgresLedgerCheck {
         .isInstanceOf(LedgerException.class);
     assertThat(
             store
-                .queryPrimary("SELECT pid FROM pg_stat_activity WHERE usename = 'crashpoint'")
+                .runQuery("SELECT pid FROM pg_stat_activity WHERE usename = 'crashpoint'")
                 .lines())
         .hasSizeLessThan(6);
   }
@@ -113,9 +112,9 @@ final class PostgresLedgerCheck {
   @Test
   void abortsSilentSessionOnlyOnceItBlocksAnother() throws Exception {
     try (Connection transferring =
-            DriverManager.getConnection(store.readUrl() + "&ApplicationName=crashpoint");
+            DriverManager.getConnection(store.getUrl() + "&ApplicationName=crashpoint");
         Connection blocking =
-            DriverManager.getConnection(store.readUrl() + "&ApplicationName=other")) {
+            DriverManager.getConnection(store.getUrl() + "&ApplicationName=other")) {
       transferring.createStatement().execute("BEGIN");
       blocking.createStatement().execute("BEGIN; " + ledger.database().getLockQuery());
       Future<?> waiter =
@@ -135,11 +134,11 @@ final class PostgresLedgerCheck {
   void connectsWhileCoordinatorIsPausedInItsProbe() throws Exception {
     ledger.close();
     try (TestFleet fleet = new TestFleet(directory);
-        Connection holder = DriverManager.getConnection(store.readUrl())) {
+        Connection holder = DriverManager.getConnection(store.getUrl())) {
       holder.createStatement().execute("SELECT pg_advisory_lock(hashtext('crashpoint probe'))");
       Process coordinator =
           fleet.startCommand(
-              "coordinator", "coordinator", "--data", "config/coordinator", "--port", "0");
+              "coordinator", "coordinator", "--database", store.getUrl(), "--port", "0");
       TestFleet.waitUntil(
           "the coordinator's probe waits for the lock",
           () ->
@@ -183,16 +182,28 @@ final class PostgresLedgerCheck {
     String hash = ledger.artifacts().saveArtifact(CONTENT);
     String assignment =
         "URL='"
-            + store.readUrl().substring("jdbc:".length())
+            + store.getUrl().substring("jdbc:".length())
             + "&target_session_attrs=read-write'; ";
     store.runShell(assignment + readDocumentedCommand("pg_dump"));
     String laterHash = ledger.artifacts().saveArtifact(new byte[] {2});
     store.runShell(assignment + "psql -c 'CREATE TABLE later_migration (id INTEGER)' $URL");
     store.runShell(assignment + readDocumentedCommand("pg_restore"));
-    assertThat(store.queryPrimary("SELECT to_regclass('later_migration') IS NULL")).isEqualTo("t");
-    try (Ledger restored = Ledger.openUrl(store.readUrl())) {
+    assertThat(store.runQuery("SELECT to_regclass('later_migration') IS NULL")).isEqualTo("t");
+    try (Ledger restored = Ledger.openUrl(store.getUrl())) {
       assertThat(restored.artifacts().findArtifact(hash)).isPresent();
       assertThat(restored.artifacts().findArtifact(laterHash)).isEmpty();
+    }
+  }
+
+  @Test
+  void importsIntoReplicatedFleet() throws Exception {
+    byte[] jar = new byte[1 << 20];
+    new Random(1).nextBytes(jar);
+    List<String> hashes = List.of(ledger.artifacts().saveArtifact(CONTENT), ledger.artifacts().saveArtifact(jar));
+    try (TestFleet fleet = new TestFleet(directory)) {
+      fleet.startFleet("replicated", 3, 0, "--from", store.getUrl());
+      assertThat(fleet.getClient().fetchArtifact(hashes.get(0))).isEqualTo(CONTENT);
+      assertThat(fleet.getClient().fetchArtifact(hashes.get(1))).isEqualTo(jar);
     }
   }
 
@@ -209,7 +220,7 @@ final class PostgresLedgerCheck {
         "the ledger opens",
         () -> {
           try {
-            ledger = Ledger.openUrl(store.readUrl());
+            ledger = Ledger.openUrl(store.getUrl());
             return true;
           } catch (LedgerException unavailable) {
             return false;
@@ -219,9 +230,9 @@ final class PostgresLedgerCheck {
 
   /** Reopens the ledger while the server has a synchronous standby, and then ends that standby. */
   private void removeStandby() throws Exception {
-    store.queryPrimary("CREATE ROLE replicator LOGIN REPLICATION PASSWORD 'test'");
+    store.runQuery("CREATE ROLE replicator LOGIN REPLICATION PASSWORD 'test'");
     reloadSetting("synchronous_standby_names", "pg_receivewal");
-    String url = store.readUrl().substring("jdbc:".length()) + "&user=replicator&password=test";
+    String url = store.getUrl().substring("jdbc:".length()) + "&user=replicator&password=test";
     Process standby =
         new ProcessBuilder("pg_receivewal", "--synchronous", "-D", directory.toString(), "-d", url)
             .start();
@@ -240,20 +251,20 @@ final class PostgresLedgerCheck {
         "the commit waits",
         () ->
             !store
-                .queryPrimary(
+                .runQuery(
                     "SELECT 1 FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE wait_event = 'SyncRep' AND relation = 'artifact'::regclass")
                 .isEmpty());
     return commit;
   }
 
   private void reloadSetting(String name, String value) throws Exception {
-    store.queryPrimary("ALTER SYSTEM SET " + name + " = '" + value + "'");
-    store.queryPrimary("SELECT pg_reload_conf()");
+    store.runQuery("ALTER SYSTEM SET " + name + " = '" + value + "'");
+    store.runQuery("SELECT pg_reload_conf()");
     TestFleet.waitUntil(
         "the reload ends",
         () ->
             store
-                .queryPrimary("SELECT current_setting('" + name + "') = '" + value + "'")
+                .runQuery("SELECT current_setting('" + name + "') = '" + value + "'")
                 .equals("t"));
   }
 
@@ -265,7 +276,7 @@ final class PostgresLedgerCheck {
 
   @Test
   void leavesNoSessionWaitingForLongLock() throws Exception {
-    try (Connection holder = DriverManager.getConnection(store.readUrl())) {
+    try (Connection holder = DriverManager.getConnection(store.getUrl())) {
       holder.createStatement().execute("SELECT pg_advisory_lock(hashtext('crashpoint'))");
       assertThatThrownBy(() -> ledger.database().runLockedTransaction(transaction -> true))
           .isInstanceOf(LedgerException.class);

@@ -30,9 +30,9 @@ public final class ProcessSupervisor implements AutoCloseable {
   private static final String PID_VARIABLE = "CRASHPOINT_SUPERVISOR_PID";
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
-  public static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
-  /** An etcd member may exit while its cluster forms. A child that exits more often is broken. */
+  /** A child may exit once because its port is still in use. A child that exits more often is broken. */
   private static final int MAX_EARLY_RESTART_COUNT = 3;
 
   /** The start script's compiler and page options, which shorten a worker's warm-up too. */
@@ -47,16 +47,13 @@ public final class ProcessSupervisor implements AutoCloseable {
     final String role;
     final String name;
     final ProcessBuilder builder;
-    final Duration stopTimeout;
     Process process;
     int restartCount;
 
-    Child(String role, String name, ProcessBuilder builder, Duration stopTimeout)
-        throws IOException {
+    Child(String role, String name, ProcessBuilder builder) throws IOException {
       this.role = role;
       this.name = name;
       this.builder = builder;
-      this.stopTimeout = stopTimeout;
       process = builder.start();
     }
   }
@@ -121,20 +118,14 @@ public final class ProcessSupervisor implements AutoCloseable {
   }
 
   /** Starts a child with the command and the environment of {@code builder}. */
-  public void startProcess(String role, String name, ProcessBuilder builder) throws IOException {
-    startProcess(role, name, builder, STOP_TIMEOUT);
-  }
-
-  /** Starts a child that {@link #close} kills {@code stopTimeout} after its SIGTERM. */
-  public synchronized void startProcess(
-      String role, String name, ProcessBuilder builder, Duration stopTimeout) throws IOException {
+  public synchronized void startProcess(String role, String name, ProcessBuilder builder) throws IOException {
     if (closed) {
       throw new IllegalStateException("cannot start " + name + " during shutdown");
     }
     builder.environment().put(PID_VARIABLE, Long.toString(ProcessHandle.current().pid()));
     builder.redirectErrorStream(true);
     builder.redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
-    children.add(new Child(role, name, builder, stopTimeout));
+    children.add(new Child(role, name, builder));
   }
 
   /**
@@ -215,7 +206,7 @@ public final class ProcessSupervisor implements AutoCloseable {
     long startNanos = System.nanoTime();
     try (lockChannel) {
       for (Child child : children) {
-        long deadlineNanos = startNanos + child.stopTimeout.toNanos();
+        long deadlineNanos = startNanos + STOP_TIMEOUT.toNanos();
         if (!child.process.waitFor(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)) {
           child.process.destroyForcibly().waitFor();
         }

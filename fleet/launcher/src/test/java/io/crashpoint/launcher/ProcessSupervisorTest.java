@@ -38,23 +38,6 @@ class ProcessSupervisorTest {
   }
 
   @Test
-  void waitsForChildWithLongerStopTimeout() throws Exception {
-    String script =
-        "trap 'sleep %d; touch stopped; exit' TERM; touch started; while sleep 0.1; do :; done"
-            .formatted(ProcessSupervisor.STOP_TIMEOUT.toSeconds() + 1);
-    try (var supervisor = new ProcessSupervisor(directory)) {
-      supervisor.startProcess(
-          "postgres",
-          "postgres-0",
-          new ProcessBuilder("bash", "-c", script).directory(directory.toFile()),
-          TIMEOUT);
-      supervisor.waitUntil(
-          "it has started", TIMEOUT, directory.resolve("started").toFile()::exists);
-    }
-    assertThat(directory.resolve("stopped")).exists();
-  }
-
-  @Test
   void reportsChildThatExitsBeforeItIsReady() throws Exception {
     try (var supervisor = new ProcessSupervisor(directory)) {
       supervisor.startProcess("worker", "worker-1", new ProcessBuilder("false"));

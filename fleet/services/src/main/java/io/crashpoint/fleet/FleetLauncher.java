@@ -29,23 +29,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a store, coordinators and one-thread workers as child processes on loopback. The store is
- * started by the scripts in deploy/, as on real machines.
- */
+ * Runs coordinators and one-thread workers as child processes on loopback. */
 public final class FleetLauncher {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
-  /** An only member reads all its data when it stops. Without that checksum, it refuses a copy. */
-  private static final Duration POSTGRES_STOP_TIMEOUT = Duration.ofHours(1);
-
   private static final String LOOPBACK = "127.0.0.1";
-  private static final int PORTS_PER_MEMBER = 4;
 
   /** Where the ledger is kept. */
   public enum Store {
     SQLITE,
-    POSTGRES,
-    POSTGRES_HA,
     REPLICATED
   }
 
@@ -74,9 +66,6 @@ public final class FleetLauncher {
       throws IOException, InterruptedException {
     try (ProcessSupervisor supervisor = new ProcessSupervisor(directory)) {
       checkStore(store);
-      if (store == Store.POSTGRES || store == Store.POSTGRES_HA) {
-        startPostgres(supervisor, store == Store.POSTGRES ? 1 : 3);
-      }
       Path coordinatorDirectory = directory.resolve("config").resolve("coordinator");
       CoordinatorSettings settings =
           CoordinatorSettings.readDirectory(coordinatorDirectory, LOOPBACK, 0);
@@ -163,72 +152,14 @@ public final class FleetLauncher {
   /** Another kind of store would start empty, and hide the campaigns in the directory. */
   private void checkStore(Store store) throws IOException {
     Path file = directory.resolve("store-kind");
-    String name = store.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    String name = store.name().toLowerCase(Locale.ROOT);
     if (Files.exists(directory.resolve("config"))
         && Files.exists(file)
         && !Files.readString(file).equals(name)) {
       throw new IllegalArgumentException(
-          "--store " + name + ": " + directory + " holds a " + Files.readString(file) + " store");
+          "--store " + name + ": " + directory + " holds a " + Files.readString(file) + " store; to import its ledger, pass --from with another --data");
     }
     AtomicFiles.replaceFile(file, name);
-  }
-
-  private void startPostgres(ProcessSupervisor supervisor, int memberCount)
-      throws IOException, InterruptedException {
-    runScript("check-store-host", List.of(Integer.toString(memberCount), directory.toString()));
-    Path configDirectory = directory.resolve("config");
-    if (!Files.exists(configDirectory)) {
-      List<String> ports =
-          FreePorts.reservePorts(memberCount * PORTS_PER_MEMBER).stream()
-              .map(String::valueOf)
-              .toList();
-      runScript(
-          "create-config",
-          List.of(
-              configDirectory.toString(),
-              IntStream.range(0, memberCount)
-                  .mapToObj(
-                      index ->
-                          LOOPBACK
-                              + ":"
-                              + String.join(
-                                  ":",
-                                  ports.subList(
-                                      index * PORTS_PER_MEMBER, (index + 1) * PORTS_PER_MEMBER)))
-                  .collect(Collectors.joining(","))));
-    }
-    for (int index = 0; index < memberCount; index++) {
-      for (String role : memberCount == 1 ? List.of("postgres") : List.of("etcd", "patroni")) {
-        supervisor.startProcess(
-            role,
-            role + "-" + index,
-            createScript(
-                "run-" + role,
-                List.of(
-                    configDirectory.resolve("store").toString(),
-                    Integer.toString(index),
-                    directory.resolve("store-" + index).toString())),
-            memberCount == 1 ? POSTGRES_STOP_TIMEOUT : ProcessSupervisor.STOP_TIMEOUT);
-      }
-    }
-    supervisor.waitUntil(
-        "the store accepts durable commits",
-        START_TIMEOUT,
-        () -> {
-          try {
-            return createScript(
-                        "check-store-ready", List.of(configDirectory.resolve("store").toString()))
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                    .start()
-                    .onExit()
-                    .join()
-                    .exitValue()
-                == 0;
-          } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-          }
-        });
   }
 
   private ProcessBuilder createWorker(
@@ -275,23 +206,6 @@ public final class FleetLauncher {
             Stream.concat(Stream.of("-Dcrashpoint.home=" + home), jvmOptions.stream()).toList(),
             mainClass,
             arguments));
-  }
-
-  private ProcessBuilder createScript(String name, List<String> arguments) {
-    return new ProcessBuilder(
-        Stream.concat(
-                Stream.of("bash", home.resolve("deploy").resolve(name).toString()),
-                arguments.stream())
-            .toList());
-  }
-
-  private void runScript(String name, List<String> arguments)
-      throws IOException, InterruptedException {
-    Process process = createScript(name, arguments).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    if (process.waitFor() != 0) {
-      throw new IllegalArgumentException(output.strip());
-    }
   }
 
   private static boolean isHealthy(HttpClient httpClient, String url) {
