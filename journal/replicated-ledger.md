@@ -55,3 +55,30 @@ Four changes followed. The machine was overloaded throughout, so the gain of eac
 A worker's timeout went from 5 to 3.2 s, since a paused coordinator idles it for that long.
 
 ## Measurements
+
+`benchmarks/fleet-load` with 10,000 workers and tasks of 10 s, on an otherwise idle machine with 32 cores, at fe9576d8. That commit has both stores, and the first
+three changes above. The replicated store ran three times with `--tasks 130000 --interval 9`, and pauses of 8 s. `postgres-ha` ran once with
+`--tasks 85000 --interval 10 --faults kill-leader,pause-leader`, and a pause of 30 s, since it fails over only after 20 s. Each run took about three and a half minutes.
+
+| Longest idle time of a worker | Replicated | `postgres-ha` |
+|---|---|---|
+| No fault | 0.3 to 0.5 s | 0.6 s |
+| The leader or primary is killed | 2.2 to 2.3 s | 14.7 s |
+| It is paused | 3.6 s | 36.6 s |
+| It is killed, and returns empty | 1.6 to 2.3 s | |
+| A follower is killed or paused | 0.2 to 0.6 s, but it had just failed, and had no workers | |
+| **Busy share in the first two minutes, with these faults** | 96.8 to 97.0%, then 99.1 to 99.2% | 60.6%, then 75.1% |
+| Disk of one member at the end | 270 to 343 MiB for 140,000 tasks | 995 to 1,011 MiB for 96,000 |
+
+Every audit was clean. The busy share of a whole run is 92%, because its last tasks drain.
+
+The remaining runs shared 16 cores with other work, at load averages of 30 to 180 on 32 cores, once each.
+
+- With all four changes, a paused follower with a third of the workers idled one for 3.9 s, and a killed leader for 9.7 s.
+- A night of 2,210,651 tasks took 46 minutes with nine faults, before the last two changes. The audit was clean. A coordinator with a heap of 1,500 MiB
+  had at most 2.7 GiB resident when sampled, and ended with 2.3 GiB on disk, about half of it the campaign's search snapshots. Most minutes without a fault were 95 to 99% busy.
+  But the whole was 80% busy, and seven faults idled a worker for 7 to 174 s: see [the open bug](bugs/handshakes-prolong-failover.md).
+- `fleet backup` saved 633 MB in 9 s during that night.
+- A stopped `postgres-ha` store of 0.4.0 was started again and imported. `check --attach` then downloaded the same files as from the old store.
+
+The scripts of both PostgreSQL stores were deleted after these runs. 866e6d88 is the last commit of this work that has them.

@@ -35,9 +35,7 @@ final class FleetCommand {
   /** Longer than a failover of the store. */
   private static final Duration TIMEOUT = Duration.ofSeconds(45);
 
-  @Command(
-      name = "up",
-      description = "Runs coordinators and workers until it is interrupted.")
+  @Command(name = "up", description = "Runs coordinators and workers until it is interrupted.")
   void startFleet(
       @Option(
               names = "--data",

@@ -22,7 +22,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.sqlite.SQLiteJDBCLoader;
 
-/** Real coordinators and workers on SQLite. {@link ReplicatedFleetIT} covers the replicated store. */
+/**
+ * Real coordinators and workers on SQLite. {@link ReplicatedFleetIT} covers the replicated store.
+ */
 @Tag("long")
 final class FleetIT {
   @TempDir private Path directory;

@@ -1,6 +1,5 @@
 package io.crashpoint.cli;
 
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -103,9 +103,7 @@ final class PostgresLedgerCheck {
     assertThatThrownBy(() -> ledger.artifacts().findArtifact(""))
         .isInstanceOf(LedgerException.class);
     assertThat(
-            store
-                .runQuery("SELECT pid FROM pg_stat_activity WHERE usename = 'crashpoint'")
-                .lines())
+            store.runQuery("SELECT pid FROM pg_stat_activity WHERE usename = 'crashpoint'").lines())
         .hasSizeLessThan(6);
   }
 
@@ -199,7 +197,8 @@ final class PostgresLedgerCheck {
   void importsIntoReplicatedFleet() throws Exception {
     byte[] jar = new byte[1 << 20];
     new Random(1).nextBytes(jar);
-    List<String> hashes = List.of(ledger.artifacts().saveArtifact(CONTENT), ledger.artifacts().saveArtifact(jar));
+    List<String> hashes =
+        List.of(ledger.artifacts().saveArtifact(CONTENT), ledger.artifacts().saveArtifact(jar));
     try (TestFleet fleet = new TestFleet(directory)) {
       fleet.startFleet("replicated", 3, 0, "--from", store.getUrl());
       assertThat(fleet.getClient().fetchArtifact(hashes.get(0))).isEqualTo(CONTENT);
@@ -263,9 +262,7 @@ final class PostgresLedgerCheck {
     TestFleet.waitUntil(
         "the reload ends",
         () ->
-            store
-                .runQuery("SELECT current_setting('" + name + "') = '" + value + "'")
-                .equals("t"));
+            store.runQuery("SELECT current_setting('" + name + "') = '" + value + "'").equals("t"));
   }
 
   private static Future<?> startCall(Callable<?> call) {

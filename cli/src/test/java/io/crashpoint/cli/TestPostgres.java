@@ -1,9 +1,10 @@
 package io.crashpoint.cli;
 
-import java.util.Map;
+import io.crashpoint.launcher.FreePorts;
 import java.nio.file.Path;
 import java.util.List;
-import io.crashpoint.launcher.FreePorts;
+import java.util.Map;
+
 /** A PostgreSQL server on loopback, which .ci/run-postgres starts. */
 final class TestPostgres implements AutoCloseable {
   private final Launcher launcher;
@@ -13,7 +14,10 @@ final class TestPostgres implements AutoCloseable {
   TestPostgres(Path directory) throws Exception {
     launcher = new Launcher(directory, Map.of());
     server =
-        new ProcessBuilder(Launcher.ROOT.resolve(".ci/run-postgres").toString(), directory.toString(), "" + port)
+        new ProcessBuilder(
+                Launcher.ROOT.resolve(".ci/run-postgres").toString(),
+                directory.toString(),
+                "" + port)
             .redirectErrorStream(true)
             .redirectOutput(directory.resolve("postgres.log").toFile())
             .start();
@@ -28,7 +32,12 @@ final class TestPostgres implements AutoCloseable {
   String runQuery(String sql) {
     Launcher.Result result =
         launcher.runProcess(
-            List.of("psql", "-At", "postgresql://postgres@127.0.0.1:" + port + "/crashpoint", "-c", sql));
+            List.of(
+                "psql",
+                "-At",
+                "postgresql://postgres@127.0.0.1:" + port + "/crashpoint",
+                "-c",
+                sql));
     return result.status() == 0 ? result.output().strip() : "";
   }
 

@@ -32,7 +32,10 @@ public final class ProcessSupervisor implements AutoCloseable {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
-  /** A child may exit once because its port is still in use. A child that exits more often is broken. */
+  /**
+   * A child may exit once because its port is still in use. A child that exits more often is
+   * broken.
+   */
   private static final int MAX_EARLY_RESTART_COUNT = 3;
 
   /** The start script's compiler and page options, which shorten a worker's warm-up too. */
@@ -118,7 +121,8 @@ public final class ProcessSupervisor implements AutoCloseable {
   }
 
   /** Starts a child with the command and the environment of {@code builder}. */
-  public synchronized void startProcess(String role, String name, ProcessBuilder builder) throws IOException {
+  public synchronized void startProcess(String role, String name, ProcessBuilder builder)
+      throws IOException {
     if (closed) {
       throw new IllegalStateException("cannot start " + name + " during shutdown");
     }

@@ -9,13 +9,11 @@ import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.FreePorts;
 import io.crashpoint.launcher.ProcessSupervisor;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,13 +21,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Runs coordinators and one-thread workers as child processes on loopback. */
+/** Runs coordinators and one-thread workers as child processes on loopback. */
 public final class FleetLauncher {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
 
@@ -157,7 +153,13 @@ public final class FleetLauncher {
         && Files.exists(file)
         && !Files.readString(file).equals(name)) {
       throw new IllegalArgumentException(
-          "--store " + name + ": " + directory + " holds a " + Files.readString(file) + " store; to import its ledger, pass --from with another --data");
+          "--store "
+              + name
+              + ": "
+              + directory
+              + " holds a "
+              + Files.readString(file)
+              + " store; to import its ledger, pass --from with another --data");
     }
     AtomicFiles.replaceFile(file, name);
   }
