@@ -105,3 +105,9 @@ Each campaign had 100 to 200 seconds on three busy cores.
 
 Only storage bugs have masks, and all divergences share three signatures. So Z6, which every release has, will hide 4712 and 4925 in a report
 even when a run meets them.
+
+## The deciding case
+
+`examples/retained-voter.yaml` without second crashes made 1,932 runs in 80 seconds, none inconclusive; the limit ended it in the second of three profiles.
+Under its `portable` disk model, 348 violated. ZooKeeper syncs no directory, so B often cannot restart, and from the snapshot's sync on it can return with the
+new data and the old voters. The table also showed "joint A,B,D -> A,B,C": the adapter had reported an older proposal, which ZooKeeper ignores.

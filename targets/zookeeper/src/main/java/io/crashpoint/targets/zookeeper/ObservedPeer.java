@@ -88,7 +88,9 @@ final class ObservedPeer extends QuorumPeer {
     long lastZxid = getZkDb().getDataTreeLastProcessedZxid();
     long epoch = ZxidUtils.getEpochFromZxid(lastZxid);
     long active = Znodes.convertVoters(getQuorumVerifier()).voters();
-    long proposed = Znodes.convertVoters(getLastSeenQuorumVerifier()).voters();
+    // A power loss can bring back an older proposal, which elections ignore.
+    boolean pending = getLastSeenQuorumVerifier().getVersion() > getQuorumVerifier().getVersion();
+    long proposed = pending ? Znodes.convertVoters(getLastSeenQuorumVerifier()).voters() : active;
     return new RecoveredState(
         epoch,
         NodeSet.NO_NODE,
