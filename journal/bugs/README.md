@@ -4,22 +4,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | open | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown`, whose last assertion is expected to fail |
-| [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | open | `StoreRewindCheck.rewindsOrFreesSpaceForClone`, an expected failure |
-| [The bundled library fails the idle voter-change check in one of a million runs](good-library-stalls-in-idle-voter-change.md) | open | none yet; `./crashpoint replay journal/bugs/good-library-stalls-in-idle-voter-change.yaml` shows it |
-| [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | open | `StoreRestoreCheck.trustsCrashedServerWhoseOwnerChangedAfterCheckpoint`, marked as expected to fail |
-| [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | open | `MergeTest` for the stalls; none for the lost write, whose seed and build are lost |
-| [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | open | `StoreCloneCheck.omitsEarlierLogFromCloneSize` |
-| [Some programs still behave differently in the sandbox](remaining-jdk-differences.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug` |
-| [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | open | `RealJvmComparisonTest.failsComparisonBecauseOfOpenBug`, with `serializeHashMap` |
-| [`validate` calls a server's proven data loss inconclusive](trace-beside-storage-hides-violation.md) | open | `RestoreIT.lostEntriesNeverPassAndFailToBeViolationBecauseOfOpenBug`, whose last assertion is expected to fail |
-| [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | open | `StoreRewindCheck.rewindsOneOfTwoDivergedMembers`, an expected failure |
-| [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | open | `StoreFaultCheck.finishesCampaignAfterPowerLossOfAllMembers` repeats the first at a small scale, and passes |
-| [The default campaign misses bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
+| [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | open | none in CI; `benchmarks/fleet-load` shows it beside other work that oversubscribes the cores four times |
+| [A campaign on the Netty of ZooKeeper 3.6.2 runs out of heap](old-netty-retains-incarnations.md) | open | none |
+| [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
 | [Ratis and Kafka are not checked for refused large commands](accepted-size-undeclared-for-ratis-and-kafka.md) | fixed | `AcceptedCommandSizeIT`, `RuleCoverageIT.reachesEveryDeclaredCheck` |
+| [An access to a mapping beyond its truncated file succeeds](access-beyond-mapped-file-succeeds.md) | fixed | `RealJvmComparisonTest.accessBeyondTheEndOfAMappedFileFaults`, and `returnsResultOfRareCall` with `copyTruncatedMapping` |
 | [The loss of an entry that was acknowledged after a gap passed](acknowledgement-after-gap-is-not-owed.md) | fixed | `HiddenQuorumTest.passesNoLossOfAnEntryThatWasAcknowledgedAfterAGap` |
 | [An unanswered request passed on Ratis, Kafka and jgroups-raft](adapters-ignore-unanswered-requests.md) | fixed | `UnansweredRequestIT.reportsRequestThatNeverCompletes` |
 | [A loop that advances is reported as endless](advancing-loop-reported-as-endless.md) | fixed | `LongLoopTest.loopWhoseStateChangesIsInconclusive` |
@@ -86,10 +78,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`check` gave up without trying the healthy coordinator](contact-timeout-skips-healthy-coordinator.md) | fixed | `CoordinatorTest.triesEveryCoordinatorBeforeGivingUp` |
 | [A coordinator stayed unavailable after the only store member's disk was replaced](coordinator-never-recovers-on-replaced-store.md) | fixed | `HealthTest.recoversAfterLedgerIsReplacedByEmptyDatabase` |
 | [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
-| [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | `StoreRestoreCheck.suspectsOnlyCopyThatBeganBeforeShutdown` |
+| [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The charges for copies made a large initializer exceed 64 KiB](copy-charges-make-method-too-large.md) | fixed | `WorkloadIT.passesWorkloadWithLargeArrayLiteral` |
-| [A copy of a partly rewound member blocked the election](copy-voids-rewind-marker.md) | fixed | `StoreCloneCheck.rejectsCopyOfInterruptedRewindButNotBackup` |
-| [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | `StoreRestoreCheck.rejectsOnlyCopyWhoseLogEndsEarly` |
+| [A copy of a partly rewound member blocked the election](copy-voids-rewind-marker.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
 | [A sweep blamed a refusal to start on a damaged disk that a step replaced](corrupt-second-crash-blames-good-library.md) | fixed | `ReplacedDiskSweepIT.refusalOfADamagedDiskIsExcused` |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
@@ -97,8 +89,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A cut line in a file of several nodes was refused](cut-line-in-shared-file-refused.md) | fixed | `TraceReadingTest.skipsACutLineBeforeRecordsOfOtherNodes` |
 | [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`, `TraceDirectoryTest.skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros` |
 | [A stop on a damaged disk that 0.3.0 recorded was a violation](damage-stop-of-earlier-release-is-violation.md) | fixed | `DamageStopMigrationTest` |
-| [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
-| [`postgres.damaged` was deleted although the clone fitted](damaged-directory-deleted-despite-space.md) | fixed | `StoreCloneCheck.countsPartialCloneAsAvailableSpace` |
+| [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [`postgres.damaged` was deleted although the clone fitted](damaged-directory-deleted-despite-space.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
 | [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
 | [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVotersOrLearnerIsAbandoned` |
@@ -125,6 +117,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A workload that uses `DriverManager` does not replay](driver-manager-breaks-replay.md) | fixed | `WorkloadIT.passesWorkloadThatFindsDriverThroughDriverManager` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [One `DSYNC` write made the whole file durable](dsync-write-syncs-whole-file.md) | fixed | `SynchronousWriteTest.syncsOnlyItsOwnPages` |
+| [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | fixed | `FailureStatusIT.aMissingJavaLeavesNoEarlierPass`, `OutputReuseIT.aCheckoutThatDoesNotBuildSupersedesTheReport`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | fixed | `VoterChangeProgressIT.reportsPromotionBeforeCatchUp` |
 | [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
@@ -137,6 +130,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | fixed | `EnvironmentTest` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
+| [Exceptions whose message is an error code shared one signature](error-code-message-merges-findings.md) | fixed | `FailureClassifierTest.reasonsWithOneErrorCodeHaveDifferentSites` |
+| [A killed thread made a run an error](escape-of-killed-thread.md) | fixed | `NodeThreadsTest.escapeOfAThreadThatCaughtItsKillIsIgnored` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
@@ -150,7 +145,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
-| [`postgres.damaged` left no space for the clone](failed-rewind-fills-disk.md) | fixed | `StoreCloneCheck.deletesDamagedDirectoryOnFullDisk` |
+| [`postgres.damaged` left no space for the clone](failed-rewind-fills-disk.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A library that publishes a snapshot after its source failed passes](failed-snapshot-source-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`, `failsTheStateMachineAtEachCall` |
 | [A failed start replaced a baseline in `previous/`](failed-start-replaces-baseline-in-previous.md) | fixed | `OutputReuseIT.aFailureMovesNothingThatTheCommandWouldKeep` |
 | [A failed start replaced saved findings in `previous/`](failed-start-replaces-saved-findings-in-previous.md) | fixed | `OutputReuseIT.refusesAnInputThatAFailedCommandHasReplaced` |
@@ -164,9 +159,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`fleet runs` printed runs that were never made](fleet-runs-differs-for-stopped-task.md) | fixed | `FleetTaskRunnerIT.aStoppedTaskWithEnlargedRunsCanBeRepeated` |
 | [`fleet runs` exited with 1 if its JVM could not start](fleet-runs-jvm-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [`fleet up` exited when one store member had an empty disk](fleet-up-exits-on-replaced-store-disk.md) | fixed | `ProcessSupervisorTest.restartsChildThatExitsOnceBeforeItIsReady` |
-| [etcd found no quorum from old or empty disks](force-store-start-fails-with-old-or-empty-disk.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted`, `startsFromBackupsOfOneMemberAtATime` |
-| [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
-| [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | `StoreRestoreCheck.startsFromOneLogOnlyIfDataLossIsAccepted` |
+| [etcd found no quorum from old or empty disks](force-store-start-fails-with-old-or-empty-disk.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
 | [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -179,12 +174,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A listener on the leader's address got the token](forwarded-request-exposes-token.md) | fixed | `LeaderForwarderTest.listenerThatReplacesLeaderGetsNoTokenAndCannotAnswer`, `HttpConnectionTest.requestProofExpiresWithPeerConnection` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | fixed | `RealJvmComparisonTest.overwritesFreedBuffersWithConstant` |
 | [One frozen executor held a campaign, or spoiled its verdict](frozen-executor-holds-campaign.md) | fixed | `StalledTasksTest` |
-| [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | `StoreFailoverCheck.replacesSynchronousStandbyWithoutWritingConfiguration` |
+| [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A nearly full disk turned runs into stored errors](full-disk-stores-error-runs.md) | fixed | `FleetTaskRunnerIT.aMachineWithAFaultReturnsOnlyResultsWithoutErrors` |
 | [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A future of the JDK hid an `OutOfMemoryError`](future-hides-out-of-memory.md) | fixed | `CaughtExceptionTest.reportsOutOfMemoryErrorThatFutureCatches` |
 | [A gap before the first entry turned off the quorum rule for a term](gap-before-first-entry-disables-quorum.md) | fixed | `SingleGapTest.checksQuorumsAfterAGapBeforeTheFirstEntry` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
+| [The bundled library fails the idle voter-change check in one of a million runs](good-library-stalls-in-idle-voter-change.md) | fixed | `VoterChangeProgressIT.acceptsAbandonedCatchUpOfANodeThatLacksOnlyConfigurationEntries` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
 | [A file that grew while it was read was reported as damaged](growing-file-reported-as-damaged.md) | fixed | `TraceReadingTest.stopsAtTheFirstEndOfAGrowingFile` |
 | [The simulated gRPC client ignores flow control](grpc-client-ignores-flow-control.md) | fixed | `SimulatedClientCallTest.deliversOnlyRequestedReplies`, `SimulatedClientCallTest.failureDiscardsUnrequestedReplies` |
@@ -204,7 +201,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A slow or hung follower exhausted the leader's heap](hung-follower-disk-exhausts-leader-heap.md) | fixed | `BacklogTest` |
 | [A leader whose disk hangs stops applying, and stays the leader](hung-leader-disk-blocks-apply-without-step-down.md) | fixed | `SnapshotWaiterTest` |
 | [A leader with a hung disk blocked two healthy voters](hung-leader-disk-blocks-healthy-majority.md) | fixed | `BacklogTest.leaderThatCannotReadTheSnapshotForItsQuorumStepsDown`, `leaderWithHungDiskStepsDown` |
-| [A hung or full disk on the primary stopped the store](hung-primary-disk-stops-store.md) | fixed | `StoreFailoverCheck.replacesPrimaryThatCannotWrite`, `HealthTest.failsWhileLedgerReadsButCannotWrite` |
+| [A hung or full disk on the primary stopped the store](hung-primary-disk-stops-store.md) | fixed | `HealthTest.failsWhileLedgerReadsButCannotWrite` |
 | [With a hung trace disk, a node does not stop on SIGTERM](hung-trace-disk-blocks-exit.md) | fixed | `TraceRecorderTest.stopsWaitingForBlockedOutput` |
 | [State that depends on an identity hash code passes](identity-hash-is-equal-on-all-nodes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnIdentityHashCode`, `passesApplyThatLooksUpIdentityHashCodeInStaticTable` |
 | [Idle connections keep their last responses, and the node runs out of heap](idle-connections-retain-responses.md) | fixed | `HttpConnectionTest.idleConnectionRetainsNoResponse`, `errorResponseTruncatesLongMessage` |
@@ -216,7 +213,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A worker took an ignored request for a recorded one](ignored-request-raises-run-bound.md) | fixed | `ExchangeDeliveryTest.failsRepeatedRequestThatAnotherCoordinatorRecorded` |
 | [`validate` took quadratic time in ignored vote requests](ignored-vote-requests-quadratic.md) | fixed | `ValidationWorkTest.allocatesLinearlyInIgnoredVoteRequests` |
 | [A violation at a recovery without `crashed` became a pass](implied-crash-discards-recovery-violation.md) | fixed | `IncarnationEndTest.passesNoViolationAtARecoveryWithoutACrashRecord` |
-| [A torn copy that was restored in place was started](in-place-restore-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [A torn copy that was restored in place was started](in-place-restore-starts-torn-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A crash window was reported as needing a power loss](incidental-power-loss-in-shrunk-run.md) | fixed | `AttributionIT.windowsOfOneBugAreOneGroupAndNeedNoPowerLoss` |
 | [Included files used up `--time-limit`](include-consumes-time-limit.md) | fixed | `BaselineChainIT.noOtherTaskUsesTheTimeLimitOfTheSearch` |
 | [A step that failed in every repetition passed](incomplete-step-in-cycle-passes.md) | fixed | `ClusterRunTest.stepThatCompletesInNoRepetitionPreventsAPass` |
@@ -224,16 +221,16 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`check` deleted its own baseline or input in `previous/`](input-in-previous-is-deleted.md) | fixed | `OutputDirectoryTest.refusesToReplaceAnInputInPrevious`, `OutputReuseIT.refusesABaselineThatItWouldReplace` |
 | [An install sweep omitted the end of the install](install-phase-ends-early.md) | fixed | `SweepCompletenessTest.installSweepIncludesTheCallsThatFollowThePhase` |
 | [An install sweep omits work that a timer delays](install-sweep-misses-delayed-work.md) | fixed | `SearchLimitsIT.installSweepIncludesWorkThatATimerDelays` |
-| [After `chown -R`, a crashed store member discarded or refused its own files](intact-directory-discarded-after-chown.md) | fixed | `StoreRestoreCheck.electsSuspectDirectoryThatAloneHasEveryCommit`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy` |
-| [A newer PostgreSQL client package made every member discard its data](intact-store-moved-aside-as-damaged.md) | fixed | `StoreRestoreCheck.keepsDataDirectoryWithoutServerPrograms` |
+| [After `chown -R`, a crashed store member discarded or refused its own files](intact-directory-discarded-after-chown.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A newer PostgreSQL client package made every member discard its data](intact-store-moved-aside-as-damaged.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
-| [A clone that was interrupted after its control file blocked the election](interrupted-clone-blocks-election.md) | fixed | `StoreCloneCheck.createsDataDirectoryOnlyFromCompletedClone` |
+| [A clone that was interrupted after its control file blocked the election](interrupted-clone-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
-| [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | `StoreRestoreCheck.repeatsInterruptedFirstStart` |
+| [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A gap in an interrupted recovery excused the loss of uncommitted entries](interrupted-recovery-excuses-lost-entries.md) | fixed | `SingleGapTest.keepsPromisesAcrossAnInterruptedRecovery` |
-| [A member that crashed while Patroni deleted its directory never started again](interrupted-removal-blocks-election.md) | fixed | `StoreCloneCheck.rejectsDirectoryWhoseRemovalWasInterrupted` |
-| [A power loss during a rewind stopped the store](interrupted-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopDuringRewind`, `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` |
-| [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | `StoreFailoverCheck.keepsFormerPrimaryLogUntilThirdMemberHasIt` |
+| [A member that crashed while Patroni deleted its directory never started again](interrupted-removal-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A power loss during a rewind stopped the store](interrupted-rewind-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupted voter change leaves a learner](interrupted-voter-change-leaves-learner.md) | fixed | `InterruptedVoterChangeIT`, `LearnerRemoverTest` |
 | [Only the first line of `JAVA_OPTS` reached the JVM](java-opts-after-first-line-dropped.md) | fixed | `FailureStatusIT.everyLineOfJavaOptsReachesTheJvm` |
 | [`javac` failed with the library's jar on the class path](javac-fails-against-raft-jar.md) | fixed | `ClassPathTest.javacFindsNoSourcesOfTheLibrary` |
@@ -248,7 +245,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A JVM that could not start exited as a violation](jvm-start-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [A worker with `-verbose:gc` hung](jvm-stdout-hangs-worker.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput` |
 | [A kill split the baseline between two directories](kill-splits-baseline.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
-| [A killed monitor of a store member was never restarted](killed-monitor-is-not-restarted.md) | fixed | `StoreFailoverCheck.electsPrimaryAfterMonitorsAreKilled` |
+| [A killed monitor of a store member was never restarted](killed-monitor-is-not-restarted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A killed child JVM removed a finding](killed-replay-jvm-drops-finding.md) | fixed | `CheckedInputsIT.aKilledChildJvmIsReplaced`, `BaselineChainIT.noFailedTaskRemovesAFinding` |
 | [A file copy of a former only voter leads beside the grown group](l1-old-only-voter-leads-alone.md) | fixed | `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest` |
 | [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest.marksCopyAsLostOnce` |
@@ -259,6 +256,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
 | [Values of 1 MB exhausted a worker's heap](large-values-exhaust-the-heap.md) | fixed | `CommandSizesTest.onlyAGeneratedRunLimitsItsLargeValues`, `OperationHeapTest.largeValuesLimitTheThreadCount` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
+| [A stop on a background error of RocksDB was blamed on the library](late-background-error-blamed.md) | fixed | `ExcuseTest.errorThatIsCaughtAgainExcusesAStopInOtherWords` |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
 | [A guided run missed its addressed fault](later-step-changes-earlier-trace.md) | fixed | `GuidedRunTest`, `ArchitectureIT.simulatorDoesNotReadLaterSteps` |
@@ -270,8 +268,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
 | [A node that was restored with its trace from a live backup repeated an incarnation](live-backup-repeats-incarnation.md) | fixed | `TraceFileTest.advancesIncarnationAfterLiveBackup`, `ClockIncarnationTest.acceptsARolledBackDisk` |
-| [A file copy of a running 0.3.0 store was trusted](live-copy-of-earlier-store-is-trusted.md) | fixed | `StoreRestoreCheck.suspectsOnlyCopiesOfCrashedServerWithoutIdentity` |
-| [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory` |
+| [A file copy of a running 0.3.0 store was trusted](live-copy-of-earlier-store-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | fixed | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad`, `LoadThrottleTest` |
 | [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
@@ -290,6 +288,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
 | [`settle_under_load` blamed the bundled library at a low bandwidth](low-bandwidth-load-check-false-alarm.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
+| [A voter change turned off the majority check below claim level LOG](majority-unchecked-after-voter-change.md) | fixed | `RatisIT.checksOnlyAMajorityOfEveryRequestedVoterSet` |
 | [A night with about 670 findings had no verdict and no finding files](many-findings-cost-the-verdict.md) | fixed | `CampaignTasksIT.noMergeTransfersTheFilesOfAFinding` |
 | [Requests with many short headers exhausted the heap](many-short-headers-exhaust-heap.md) | fixed | `HttpConnectionTest.limitsHeaderCount` |
 | [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | fixed | `LongLoopTest.loopThatEndsPasses` (`awaitMapValue`, `carryValueWhileWaiting`) |
@@ -300,6 +299,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node without a segment and with a damaged index starts from its snapshot](missing-log-with-damaged-index-is-accepted.md) | fixed | `LastBatchRecoveryTest.stopsOnMissingSegmentAndDamagedIndex` |
 | [A missing sync took an unrelated bug into its group](missing-sync-groups-unrelated-bug.md) | fixed | `BaselineIT.threeNightsAreReportedAsNewOngoingAndFixed` |
 | [A thread never got a monitor that its owner kept retaking](monitor-starvation-is-permanent.md) | fixed | `SchedulingTest.waiterGetsLockThatOwnerKeepsRetaking` |
+| [Netty's HTTP encoder could not be initialized in the simulation](moved-static-initializer-has-another-name.md) | fixed | `RaftServerTargetIT.passesEveryCheckOfVerifyTarget` |
 | [The mute of a carried finding "matched no finding"](mute-of-carried-finding-matches-nothing.md) | fixed | `BaselineChainIT.aMuteMatchesACarriedFinding` |
 | [A muted finding hid a probe's other violation](muted-finding-clears-deferred-violation.md) | fixed | `ViolationReviewTest.confirmsEveryViolationOfOneSymptom` |
 | [Some name lookups reach the host's resolver without an escape](name-lookups-reach-real-resolver.md) | fixed | `NameLookupTest` |
@@ -307,6 +307,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`Channels.newChannel` of a file stream was no `FileChannel`](new-channel-of-file-stream-skips-sync.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [The manual's restore of one node failed on an abandoned backup](newer-backup-never-catches-up.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A full restore discarded the newest backup if its node was a learner](newest-backup-of-learner-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
+| [The class-data archive was never recorded on JDK 25](no-class-archive-on-jdk-25.md) | fixed | `.ci/report` |
 | [Two nodes ran on one directory](no-lock-on-data-directory.md) | fixed | `DirectoryLockTest.refusesSecondNodeInThisProcessAndInAnother` |
 | [A restart needed space for a copy of the last segment](no-restart-on-nearly-full-disk.md) | fixed | `LastBatchRecoveryTest.repairsUnacknowledgedBatchWithoutCopyingTheSegment` |
 | [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.backupOfSeveralChunksCreatesAnotherCluster` |
@@ -320,12 +321,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
 | [A connection stalls for ever after a one-way partition](one-way-partition-hides-reset.md) | fixed | `TcpTransportTest.unacknowledgedWriteLearnsOfAPowerLossAfterAOneWayPartition`, `connectIsRefusedAfterAOneWayPartition` |
 | [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
+| [A library that never opens an online backup passes](online-backup-never-required.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/backup-never-opens` |
+| [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [In a full restore, an only voter discarded the newer backup of its learner](only-voter-ignores-newest-backup-of-learner.md) | fixed | None; the code is [deleted](../restore.md) |
 | [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `DiskLossIT.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
 | [The checker's own writes filled a log quota, which got `no-progress`](only-voter-quota-with-large-values-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [An only voter that refuses every large command passes](only-voter-refuses-large-command-passes.md) | fixed | `MissedBugsIT.judgesOnlyVoterThatRefusesLargeCommand` |
-| [An orphaned `pg_rewind` overwrote the next clone](orphaned-rewind-writes-into-clone.md) | fixed | `StoreCloneCheck.setsParentDeathSignal` |
+| [An orphaned `pg_rewind` overwrote the next clone](orphaned-rewind-writes-into-clone.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A constant of another enum that an enum registers is lost](other-enums-constant-is-lost.md) | fixed | `RealJvmComparisonTest.reportsEscapeIfEnumRegistersConstantOfOtherEnum` |
 | [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A coordinator dropped the notice that a run is overdue](overdue-notice-dropped.md) | fixed | `ExchangeDeliveryTest.reportsOverdueRetryToWorkerThatWaitsForAnotherTask` |
@@ -339,9 +342,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`check` gave up although one worker had recovered](partial-recovery-ends-check.md) | fixed | `WorkerTimeoutTest.expiresOnlyOnceEachRetryingWorkerHasFailedAgain`, `WorkerFailureTest.reportsOldestFaultOfWorkersThatHoldTasks` |
 | [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.enlargedShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
 | [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledTimeoutTest.countsSampledTimeButNotAPause` |
-| [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | `StoreFailoverCheck.resumedPrimaryDoesNotTakeFreeLock` |
+| [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A coordinator that paused in its commit probe blocked all others](paused-probe-blocks-all-coordinators.md) | fixed | `PostgresLedgerCheck.connectsWhileCoordinatorIsPausedInItsProbe` |
-| [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | `StoreFailoverCheck.electsNobodyWhilePromotionIsPaused` |
+| [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [Clients that paused inside the request line blocked the others](paused-request-lines-block-clients.md) | fixed | `MemoryLimitIT.servesLargePutBesideClientsThatPauseInRequestLine` |
 | [A node connects to itself on a stopped peer's port](peer-self-connection-blocks-restart.md) | fixed | `PeerConnectionsTest` (the proof of the role `SENDER`) |
 | [17 pipelined requests get no response](pipelined-requests-get-no-response.md) | fixed | `HttpConnectionTest.suspendsReadingAndAnswersAllPipelinedRequests` |
@@ -350,16 +353,19 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The platform `MBeanServer` found no bean](platform-bean-server-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Platform beans returned values of the host](platform-beans-leak-host.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
 | [Tests with real processes collide on ports](port-probe-fails-concurrent-bind.md) | fixed | `FreePortsTest.neverProbesPortThatAnotherLauncherReserved` |
-| [Whole copies of stopped store members were discarded as damaged](preallocated-segment-discards-intact-copies.md) | fixed | `StoreRestoreCheck.acceptsLogWithPreallocatedSegments` |
+| [Whole copies of stopped store members were discarded as damaged](preallocated-segment-discards-intact-copies.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A preempted pool worker was reported as a deadlock](preempted-pool-worker-called-deadlock.md) | fixed | `SchedulingTest.workerPreemptedInItsQueueIsNoDeadlock` |
 | [Preemption reopened a finished task, which stopped the fleet](preemption-reopens-finished-task.md) | fixed | `LeaseAllocatorTest.preemptsNoTaskThatSameCycleFinishes` |
 | [The commands of `previous/report.html` failed](previous-report-does-not-replay.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
+| [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`replay --print-scenario` exited with 0 after a write error](print-scenario-ignores-write-error.md) | fixed | `FailureStatusIT.printScenarioFailsOnAWriteError` |
 | [A seed passed, but its printed scenario was inconclusive](printed-scenario-requires-optional-fault.md) | fixed | `SimulationTest.printedScenarioKeepsAnAddressedFaultOptional` |
 | [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
 | [The cluster did not repeat the second crash of a probe](probe-has-other-random-stream.md) | fixed | `ProbeEnvironmentTest.clusterRepeatsASecondCrashInARecoveryWithRandomCalls` |
+| [A probe passed a workload state that was wrong or behind its flush](probe-ignores-workload-state.md) | fixed | `DurableWorkloadIT.probeJudgesWorkloadState` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
 | [An append request that was queued across a step down raised a false alarm](queued-append-after-step-down-false-alarm.md) | fixed | `SingleGapTest.infersNoLeadershipFromARequestQueuedBeforeAStepDown` |
+| [The default campaign lacked the schedules of three upstream bugs](races-lack-three-schedules.md) | fixed | `FocusedRunTest.racesQueueSeparateWritesOnAStalledNode`, `FocusedRunTest.racesReconnectADeposedLeaderBeforeItsFollowers`, `FocusedRunTest.racesFailASecondNodeDuringAnElection` |
 | [`RandomAccessFile.writeLong` was one atomic call](random-access-file-writes-merged.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [A short campaign passed without a run of a profile of low weight](rare-profile-never-runs.md) | fixed | `RequiredRunsTest.generatedProfileWithASmallWeightIsRun`, `RequiredRunsTest.generatedProfileThatExceedsTheRunCountPreventsAPass` |
 | [The Ratis adapter never sent a command above 32 KiB](ratis-commands-stop-at-32-kib.md) | fixed | `RatisIT.replicatesAndRecoversTheLargestCommand` |
@@ -375,6 +381,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The reference instance got an object of the nodes' class loader](reference-instance-gets-provider-of-nodes.md) | fixed | `WorkloadIT.reportsEscapeForObjectOfOtherClassLoader` |
 | [Node A and a workload's reference instance erased each other's beans](reference-instance-replaces-bean-server.md) | fixed | `BeanServerTest.separatesIncarnationsWithEqualNodeId` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
+| [An export that refuses its directories may destroy the previous backup](refused-export-may-destroy-backup.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/refused-export-deletes-previous-backup` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
 | [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.excusedStartFailureDoesNotJudgeTheDisk` |
@@ -395,13 +402,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
 | [A plain start right after a full restore discarded the newest backup](restart-after-restore-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
-| [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | `StoreRewindCheck.electsPrimaryIfAllMembersStopRightAfterRewind`, `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
-| [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | `StoreShutdownCheck.stopsPatroniLoggerAfterSigtermDuringLogCall`, `StoreShutdownCheck.clonesMemberWhosePatroniDoesNotExit` |
+| [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A plain start before a restored cluster's first commit discarded the newest backup](restarted-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
-| [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | `StoreRestoreCheck.clonesMemberWithUnusableDirectory`, `onlyMemberAcceptsNewAttributesButRefusesFileCopy`, `trustsCopyOfStoppedServerWithNewTimes` |
+| [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
 | [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
 | [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -412,11 +419,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
 | [A partitioned worker's violations were discarded, and the campaign passed](returning-worker-violations-ignored.md) | fixed | `FleetTest.startsNoTaskWithoutLedger`, `WorkerFailureTest.prefersRepetitionToLateResultWithFewerRuns` |
 | [Reusing an array changed committed entries](reused-command-array-diverges-replicas.md) | fixed | `RequestOutcomeTest.callerMayReuseCommandArray` |
-| [A power loss of the primary during a rewind stopped the store](rewind-hangs-after-source-power-loss.md) | fixed | `StoreRewindCheck.keepsRewoundDirectoryWhilePrimaryHasItsLog` checks the connection's options |
-| [A rewind still made a suspect store copy trusted](rewind-still-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
-| [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | `StoreRewindCheck.streamsAsynchronouslyUntilRewindIsComplete` |
-| [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | `StoreRewindCheck.keepsDirectorySuspectAfterRewind` |
-| [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | `StoreRewindCheck` |
+| [A power loss of the primary during a rewind stopped the store](rewind-hangs-after-source-power-loss.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A rewind still made a suspect store copy trusted](rewind-still-trusts-suspect-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A close of the emulated RocksDB completes a flush that nobody waited for](rocksdb-close-completes-flush.md) | fixed | `DatabaseFaultTest.aCloseWithoutFlushCancelsAFlushThatNobodyWaitsFor` |
 | [The emulated RocksDB opens damaged files that the real one refuses](rocksdb-damage-is-silent.md) | fixed | `DatabaseFaultTest.damageBeforeTheLastManifestRecordFailsTheOpen`, `aTableFileThatIsAheadOfADamagedWalFailsTheOpen` |
 | [The corrected RocksDB example lost its database in a power loss](rocksdb-example-loses-its-directory.md) | fixed | `RocksDbWorkloadIT.fixedWorkloadPasses` |
@@ -499,18 +506,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Adding `step` to a trace without `crashed` turned a violation into a pass](steps-disable-checks-across-nodes.md) | fixed | `IncarnationEndTest.checksCommitsInOrderWithoutCrashRecords` |
 | [`check --upgrade-from` blames a library whose upgrade stops all nodes](stop-all-upgrade-blames-library.md) | fixed | `.ci/previous-release`, `BuildCompatibilityTest` |
 | [A signal to all processes of a worker failed its tasks](stop-signal-kills-executor.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
-| [A large store was killed before it had saved its checksum](stop-timeout-skips-checksum.md) | fixed | `ProcessSupervisorTest.waitsForChildWithLongerStopTimeout` |
+| [A large store was killed before it had saved its checksum](stop-timeout-skips-checksum.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`--restored` is forgotten after a storage error](storage-error-forgets-restored-mode.md) | fixed | `CopyDetectorTest.keepsEvidenceAfterWriteError` |
 | [A correct state with two stores was reported as diverged](store-ahead-is-divergence.md) | fixed | `DurableWorkloadIT.passesStoresAtDifferentIndexes` |
-| [`check-store-ready` succeeded with an etcd member down](store-ready-ignores-etcd.md) | fixed | `StoreFailoverCheck.isNotReadyWithoutOneEtcdMember` |
-| [A test of the store times out on a busy machine](store-test-waits-for-huge-snapshot.md) | fixed | `StoreRestoreCheck.failsCampaignWhoseLedgerIsRestoredUnderCoordinator` |
+| [`check-store-ready` succeeded with an etcd member down](store-ready-ignores-etcd.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A test of the store times out on a busy machine](store-test-waits-for-huge-snapshot.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [Closing a file and an input stream of its channel blocked the run](stream-close-blocks-channel-input.md) | fixed | `RealJvmComparisonTest.closesChannelInputDuringCloseOfFile` |
 | [A leader that wrongly refuses a size near an undeclared limit passes](successor-margin-hides-refused-size.md) | fixed | `MissedBugsIT.reportsRefusedSizeBelowAnotherLimit` |
 | [A straggler's worker blocked the retry of its task](superseded-attempt-blocks-retry.md) | fixed | `StalledTasksTest.leasesNoTaskToWorkerThatHoldsItsEarlierAttempt` and `cancelsOverdueAttemptWhoseWorkerMustRetryTask` |
 | [An unsaved change back to earlier voters passed after a restart and below `log`](superseded-voter-change-passes.md) | fixed | `ClientReplyTest.passesNoReplyForSupersededVoters` |
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
-| [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | `StoreRestoreCheck.promotesNoSuspectDirectoryBesideTrustedMembers` |
-| [A member cloned twice after an interrupted rewind of a suspect directory](suspect-marker-survives-discard.md) | fixed | `StoreCloneCheck.deletesDamagedDirectoryOnFullDisk` |
+| [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A member cloned twice after an interrupted rewind of a suspect directory](suspect-marker-survives-discard.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A sweep was inconclusive if a damaged node rightly refused to start](sweep-after-damage-is-inconclusive.md) | fixed | `SweepTotalsTest.excusedRefusalToStartDecidesACrashPoint` |
 | [A sweep called a crash point correct whose disk was never recovered](sweep-counts-replaced-disk-as-recovery.md) | fixed | `SweepTotalsTest.crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
@@ -527,24 +534,29 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [System resources came from the checker's class path](system-resource-lookup-misses-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
 | [An error at the start of `check` left the earlier `pass` in place](temporary-directory-error-keeps-old-pass.md) | fixed | `OutputReuseIT.aMissingTemporaryDirectoryArchivesTheReportAndKeepsTheInputs` |
+| [A throttled SOFAJRaft download of a large command is reported as a stall](throttled-download-of-large-command-is-a-stall.md) | fixed | `BackupRestoreIT.generatedRunsThrottleNoSofaJRaftSnapshotWithALargeCommand` |
 | [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
 | [Two power losses during recovery left a node unable to restart](torn-repair-prevents-restart.md) | fixed | `InterruptedRepairIT` |
+| [A torn state file kept a server from starting](torn-state-file-prevents-server-start.md) | fixed | `CopyDetectorTest.tornStateIsNoEvidenceOfACopy`, `CopyDetectorTest.tornPositionContinuesFromTheClock` |
+| [`validate` calls a server's proven data loss inconclusive](trace-beside-storage-hides-violation.md) | fixed | `DiskPositionTest`, `RestoreIT.lostEntriesAreAViolationWithTheTraceBesideTheStorage` |
 | [A trace that began at a snapshot was checked against no quorum or voter rule](trace-from-snapshot-skips-voter-rules.md) | fixed | `TraceStartTest` |
 | [A deleted trace file grows without a limit](trace-limit-ignored-after-file-removal.md) | fixed | `TraceFileTest.endsAtLimitAfterFileIsDeleted` |
 | [`replay --trace-output` deleted a foreign file](trace-output-deletes-foreign-file.md) | fixed | `ForeignTraceFileTest.keepsAFileWithoutALineFeed` |
 | [Attribution and ranking blocked a campaign for minutes, without output](triage-blocks-campaign-silently.md) | fixed | `ShrinkerTest.overdueFindingIsReportedUnshrunkAndReplays`, `variantIsAbandonedAtItsEventLimit`. No test has a library that spins only in a variant |
-| [A store member with a truncated log segment never started](truncated-segment-prevents-clone.md) | fixed | `StoreRestoreCheck.rejectsCopyWithTruncatedSegments` |
+| [A store member with a truncated log segment never started](truncated-segment-prevents-clone.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A trusted node became lost](trusted-majority-does-not-start.md) | fixed | None; the code is [deleted](../restore.md) |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A codec with a static field is an escape during an upgrade](two-builds-share-static-field-slot.md) | fixed | `TwoBuildsTest` |
+| [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [Two workers with full disks failed a campaign](two-full-disks-fail-campaign.md) | fixed | `WorkerFailureTest.keepsTaskForHealthyWorker`, `FleetTest.keepsTaskThatWorkerCannotSave` |
 | [Two old disks of five lost a write](two-rollbacks-lose-writes.md) | fixed | `LostVoterTest.twoRolledBackVotersOfFiveElectNoLeaderThatLacksCommittedEntry`, `RollbackSearchTest` |
 | [A finding that a run showed was marked `fixed`](unconfirmed-finding-marked-fixed.md) | fixed | `BaselineChainIT.anUnconfirmedViolationKeepsItsEarlierFindingOngoing` |
 | [Without `step`, the quorums of `by_coordinator` and `half_of_even` were not checked](undecided-quorums-pass-without-steps.md) | fixed | `UnorderedQuorumTest` |
 | [A scripted progress check ran without its capability](undeclared-progress-step.md) | fixed | `LivenessCheckTest.scriptedSteadyStateCheckNeedsItsCapability` |
 | [A volume snapshot of a former only voter leads alone](undetected-copy-of-only-voter-leads-alone.md) | fixed | `SmallGroupTest.changeFromOneOrToFewerThanThreeIsRejected` |
+| [Three stops of a fleet were never diagnosed](undiagnosed-fleet-stops.md) | fixed | `ReplicaFaultCheck.losesAndRepeatsNothing` repeats the faults of the first and the third; `StalledTasksTest` |
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | fixed | `ValidateCommandTest.traceThatNoFillingExplainsIsNoPass`, `LegalBehaviourTest.givesNoPassIfAnyOneEventIsMissing`, `GapEnumerationTest` |
-| [An unfinished clone counted as a replica, and one lost disk lost the ledger](unfinished-clone-permits-rewind.md) | fixed | `StoreCloneCheck.permitsNoRewindForLogStreamOfClone` |
+| [An unfinished clone counted as a replica, and one lost disk lost the ledger](unfinished-clone-permits-rewind.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An unfinished report overwrote the one in `previous/`](unfinished-report-overwrites-previous.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [`check /dev/stdin` failed on an unlinked file](unlinked-standard-input-fails-check.md) | fixed | `OutputReuseIT.readsAConfigurationFromAnUnlinkedStandardInput` |
 | [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |
@@ -553,7 +565,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Quorums went unchecked after an entry that no node recorded](unrecorded-entry-disables-quorums.md) | fixed | `HiddenEntryTest` |
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
-| [A clone that lost power before its sync was elected, and lacked acknowledged rows](unsynced-clone-is-trusted.md) | fixed | `StoreCloneCheck.createsDataDirectoryOnlyFromCompletedClone` |
+| [A clone that lost power before its sync was elected, and lacked acknowledged rows](unsynced-clone-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
 | [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | None; the code is [deleted](../restore.md) |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
@@ -573,11 +585,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One slow task could fail a campaign with millions of `--runs`](waiting-summaries-exceed-merge-limit.md) | fixed | `SummaryBatchTest` |
 | [The watchdog once crashed JDK 25](watchdog-crashed-jdk-25.md) | fixed | `.ci/watchdog` |
 | [Weak and identity maps differ from the JDK's](weak-and-identity-maps-differ.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [A voter change that the checker withheld counts as a stall, or as requested](withheld-voter-change-blamed-on-library.md) | fixed | `BackupRestoreIT.withheldVoterChangeIsNoStall`, `BackupRestoreIT.withheldVoterChangeIsInconclusive` |
 | [Work that continues after a completed stop passes](work-after-stop-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [One worker fault hung every coordinator](worker-fault-hangs-coordinators.md) | fixed | `WorkerFailureTest.servesOtherCampaignWhileOnlyFaultyWorkerIsFreeForSeries` |
 | [A -D option that only a worker had turned a violation into a pass](worker-only-property-hides-bug.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
 | [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |
 | [A workload whose replicas diverge by hash order passes](workload-hash-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnHashOrder` |
+| [A large snapshot of a correct workload was reported as a stall](workload-snapshot-exceeds-timeouts.md) | fixed | `DurableWorkloadIT.passesSnapshotFarAboveItsPaddedSize` |
 | [A workload's state was reported as a leak](workload-state-reported-as-leak.md) | fixed | `ClusterRunTest.growthOfAWorkloadIsNoLeak` |
 | [A workload's own write is blamed on the stopped library](workload-write-blamed-after-stop.md) | fixed | `CompletedStopTest.acceptsAChangeOfTheWorkloadsFiles` |
 | [A wrapped `OutOfMemoryError` passes in one process](wrapped-out-of-memory-passes.md) | fixed | `SimulationTest.caughtWrapperOfOutOfMemoryErrorEndsRun` |
@@ -587,16 +601,19 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Nodes were stopped with `faults.clean_stops: 0`](zero-clean-stops-still-stops-nodes.md) | fixed | `GivenSettingsTest.noStepIsACleanStopIfTheirCountIsZero` |
 | [`faults.crashes: 0` cancelled `faults.install_crash_percent`](zero-crashes-cancel-install-crashes.md) | fixed | `GivenSettingsTest.installCrashesNeedNoUniformCrashes` |
 | [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | None; the code is [deleted](../restore.md) |
+| [Two bugs with one observable mechanism are one finding](bugs-with-one-mechanism-share-a-finding.md) | limit | none; the builds with one fix are not committed |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | limit | `UncountedWorkTest` |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | limit | `SignatureIT.twoBugsHaveTwoSignatures` |
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | limit | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | limit | `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader`, for the pair |
+| [Two uses of enum constants behave differently in the sandbox](remaining-jdk-differences.md) | limit | `RealJvmComparisonTest.differsFromRealJvmAsDocumented` |
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | limit | None; the case is outside the guarantee |
+| [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | limit | `RealJvmComparisonTest.differsFromRealJvmAsDocumented`, with `serializeHashMap` |
 | [A slow leak passes](small-leaks-pass.md) | limit | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly` |
 | [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
-| [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `StoreRestoreCheck.waitsForOnlyMemberWithEveryCommit`, `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
+| [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress` |
 | [A late stop that does not name its I/O error is reported](late-stop-without-named-error.md) | not a bug | `ExcuseTest.outlivedErrorExcusesNoOtherException` |
 | [Two of three voters wait after one of them restarts](majority-up-but-no-service.md) | not a bug | `RollbackTest.rolledBackVoterLetsNoDeposedLeaderCommitOrRead` |
@@ -606,3 +623,4 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Crash points that the search skips can give new states](skipped-crash-points-differ.md) | not a bug | `RecoveredStateStrategyTest` |
 | [A member that returned to 0.3.0 is refused at its second upgrade](upgrade-after-downgrade-is-refused.md) | not a bug | `LastBatchRecoveryTest.stopsOnShortenedLogWithoutIntactSlot`, for the refusal and its repair |
 | [Ten worker crashes turn a task into an error](worker-restarts-fail-task.md) | not a bug | `WorkerFailureTest.failsTaskThatEndsEveryWorker`, `WorkerFailureTest.countsNoAttemptOfWorkerThatLeaves` |
+| [Five violations on a patched jgroups-raft are unexplained](patched-jgroups-raft-unexplained-violations.md) | not reproducible | `MergeTest` for the stalls; none for the lost write, whose seed and build are lost |
