@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.crashpoint.fleet.FleetLauncher;
 import io.crashpoint.fleet.client.LedgerAudit;
+import io.crashpoint.fleet.client.TeamClient;
 import io.crashpoint.fleet.page.CampaignView;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.launcher.AtomicFiles;
+import io.crashpoint.ledger.TeamTable;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.replica.LedgerBackups;
@@ -28,12 +30,11 @@ import picocli.CommandLine.Parameters;
 /** Starts a fleet, and administers its campaigns. */
 @Command(
     name = "fleet",
-    subcommands = {FleetInitCommand.class, RunsCommand.class},
-    description =
-        "Starts or prepares a fleet; lists, cancels, prunes, audits and backs up campaigns.")
+    subcommands = {FleetInitCommand.class, RunsCommand.class, TokenCommand.class},
+    description = "Starts or prepares a fleet, and manages its campaigns, teams and tokens.")
 final class FleetCommand {
   /** Longer than a failover of the store. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(45);
+  static final Duration TIMEOUT = Duration.ofSeconds(45);
 
   @Command(name = "up", description = "Runs coordinators and workers until it is interrupted.")
   void startFleet(
@@ -144,6 +145,33 @@ final class FleetCommand {
     }
   }
 
+  @Command(name = "team", description = "Changes the limits of a team. Needs the submitter token.")
+  void changeTeam(
+      @Mixin CoordinatorOptions coordinators,
+      @Parameters(paramLabel = "NAME", description = "A team that has had a token.") String name,
+      @Option(
+              names = "--share",
+              paramLabel = "PERCENT",
+              description = "The most threads that it gets while others wait (at first 25%%).")
+          @Nullable String share,
+      @Option(
+              names = "--max-priority",
+              paramLabel = "N",
+              description = "The highest --priority that it may submit (at first 1).")
+          @Nullable Integer maxPriority)
+      throws IOException, InterruptedException {
+    Integer sharePercent =
+        share == null
+            ? null
+            : Math.toIntExact(
+                Main.parseOption(
+                    "--share", share.replaceFirst("%$", ""), ValueType.createInteger(1, 100)));
+    System.out.println(
+        new TeamClient(coordinators.createClient(), TIMEOUT)
+            .changeLimits(new TeamTable.Limits(name, sharePercent, maxPriority))
+            .describeLimits());
+  }
+
   @Command(name = "cancel", description = "Stops a campaign. Its results stay in the ledger.")
   void cancelCampaign(
       @Mixin CoordinatorOptions coordinators,
@@ -161,7 +189,8 @@ final class FleetCommand {
 
   @Command(
       name = "prune",
-      description = "Deletes campaigns that have stopped, with their results and jars.")
+      description =
+          "Deletes campaigns that have stopped, with their results and jars. Needs the submitter token.")
   void pruneCampaigns(
       @Mixin CoordinatorOptions coordinators,
       @Option(

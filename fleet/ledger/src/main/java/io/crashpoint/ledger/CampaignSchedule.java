@@ -36,6 +36,12 @@ final class CampaignSchedule {
   /** On the clock of {@link Scheduler}. */
   long leasedAt;
 
+  /** Whether a task has been leased. */
+  boolean started;
+
+  /** See {@link io.crashpoint.task.CampaignProgress#plannedRunCount}. */
+  long plannedRunCount;
+
   /** Negative until the search ends. */
   long searchEndMillis = -1;
 

@@ -7,9 +7,11 @@ import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.TaskKey;
+import io.crashpoint.ledger.message.Team;
 import io.crashpoint.task.Submission;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -40,27 +42,44 @@ public final class CampaignTable {
     this.database = database;
   }
 
-  /**
-   * Returns the id of a campaign with the same key and {@code checkerId} that no client has
-   * reported yet; without one, stores {@code submission} as the campaign {@code id}.
-   */
+  /** Submits a campaign of the operator. */
   public String submitCampaign(String id, String checkerId, Submission submission) {
+    return submitCampaign(id, checkerId, Team.OPERATOR.name(), submission);
+  }
+
+  /**
+   * Returns the id of the team's campaign with the same key and {@code checkerId} that no client
+   * has reported yet; without one, stores {@code submission} as the campaign {@code id}.
+   */
+  public String submitCampaign(
+      String id, String checkerId, String teamName, Submission submission) {
     TaskKey.checkCampaignId(id);
     Completion.checkMerge(submission.plan());
     Duration timeLimit = submission.timeLimit();
+    Map<String, String> labels = new LinkedHashMap<>(submission.labels());
+    if (!teamName.equals(Team.OPERATOR.name())) {
+      labels.put("team", teamName);
+    }
     return database.runLockedTransaction(
         transaction -> {
+          int maxPriority = TeamTable.readTeam(transaction, teamName).maxPriority();
+          if (submission.priority() > maxPriority) {
+            throw new IllegalArgumentException(
+                "--priority %s exceeds %s, the highest priority of the team %s"
+                    .formatted(submission.priority(), maxPriority, teamName));
+          }
           Optional<String> existing =
               transaction.queryFirst(
                   """
           SELECT id FROM campaign
-          WHERE id = ? OR (submission_key = ? AND checker_id = ? AND reported_at IS NULL AND state <> 'ROLLED_BACK')
+          WHERE id = ? OR (submission_key = ? AND checker_id = ? AND team_name = ? AND reported_at IS NULL AND state <> 'ROLLED_BACK')
           ORDER BY id <> ?, id LIMIT 1
           """,
                   row -> row.getString(1),
                   id,
                   submission.key(),
                   checkerId,
+                  teamName,
                   id);
           if (existing.isPresent()) {
             // The update makes the commit wait until a standby has the campaign.
@@ -70,8 +89,8 @@ public final class CampaignTable {
           }
           transaction.executeUpdate(
               """
-          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties)
-          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?, ?)
+          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties, team_name)
+          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?, ?, ?)
           """
                   .formatted(transaction.getTimeMillis()),
               id,
@@ -80,9 +99,10 @@ public final class CampaignTable {
               submission.priority(),
               timeLimit == null ? 0 : Math.max(1, timeLimit.toMillis()),
               submission.heapBytesPerTask(),
-              Codec.encodeValue(new StringMap(submission.labels())),
+              Codec.encodeValue(new StringMap(labels)),
               Codec.encodeValue(new CampaignSchedule()),
-              Codec.encodeValue(new StringMap(submission.systemProperties())));
+              Codec.encodeValue(new StringMap(submission.systemProperties())),
+              teamName);
           transaction.executeUpdate(
               "INSERT INTO specification VALUES (?, ?)", id, submission.specification());
           transaction.executeUpdate("INSERT INTO merge_result (campaign_id) VALUES (?)", id);
@@ -158,6 +178,14 @@ public final class CampaignTable {
           transaction.executeUpdate("UPDATE campaign SET priority = priority WHERE id = ?", id);
           return StatusQueries.findCampaign(transaction, id);
         });
+  }
+
+  /** Returns the name of the team that submitted the campaign {@code id}. */
+  public Optional<String> findTeamName(String id) {
+    return database.runTransaction(
+        transaction ->
+            transaction.queryFirst(
+                "SELECT team_name FROM campaign WHERE id = ?", row -> row.getString(1), id));
   }
 
   /** Returns the number of workers that are in contact with any coordinator. */

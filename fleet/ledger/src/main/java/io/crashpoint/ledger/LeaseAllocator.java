@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides the workers among the campaigns. A free thread gets a merge, or else a task of the
- * highest priority, from the campaign that has the fewest threads.
+ * Divides the workers among the campaigns. A free thread gets a merge, or else a task of a campaign
+ * that has fewer threads than {@link ThreadShares} assigns to it, or else any task.
  */
 final class LeaseAllocator {
   /** Bounds the time for which one cycle holds the ledger's lock. */
@@ -33,6 +33,15 @@ final class LeaseAllocator {
    * How many workers are compared for a task, and how many tasks may be skipped for lack of one.
    */
   private static final int CANDIDATE_COUNT = 32;
+
+  /** Which pairs of a worker and a campaign are considered. */
+  private enum Pass {
+    /** Merges, and campaigns below their target that the worker has open: no cold start. */
+    WARM,
+    ANY,
+    /** See {@link WorkerSession#acceptsProperties}. */
+    FALLBACK
+  }
 
   private final Transaction transaction;
   private final Collection<RunningCampaign> campaigns;
@@ -56,19 +65,27 @@ final class LeaseAllocator {
     long threadCount =
         workers.freeThreadCount()
             + campaigns.stream().mapToLong(campaign -> campaign.leasedCount).sum();
-    leaseTasks(sessions, /* fallback= */ false);
-    leaseTasks(sessions, /* fallback= */ true);
-    preemptTasks(sessions, threadCount);
+    int[] targetCounts =
+        ThreadShares.computeTargets(
+            campaigns.stream().map(own -> own.requestThreads(isInBackoff(own))).toList(),
+            threadCount,
+            clockMillis);
+    int index = 0;
+    for (RunningCampaign campaign : campaigns) {
+      campaign.targetCount = targetCounts[index++];
+    }
+    for (Pass pass : Pass.values()) {
+      leaseTasks(sessions, pass);
+    }
+    campaigns.forEach(campaign -> preemptTasks(campaign, sessions));
     OpenTask.saveTasks(transaction, changedTasks);
   }
 
   /**
    * Each iteration grants a lease, skips one of the finitely many queued tasks, or removes a
    * campaign. A series has no end, so its task is created only for a worker that accepts it.
-   *
-   * @param fallback see {@link WorkerSession#acceptsProperties}
    */
-  private void leaseTasks(List<WorkerSession> sessions, boolean fallback) throws SQLException {
+  private void leaseTasks(List<WorkerSession> sessions, Pass pass) throws SQLException {
     Set<WorkerSession> freeSessions =
         sessions.stream()
             .filter(session -> session.countFreeThreads() > 0)
@@ -82,12 +99,15 @@ final class LeaseAllocator {
     Comparator<RunningCampaign> leaseOrder =
         Comparator.comparing(this::isInBackoff)
             .thenComparing(campaign -> !campaign.mergeQueued)
-            .thenComparingLong(campaign -> -getEffectivePriority(campaign))
-            .thenComparingInt(campaign -> campaign.leasedCount)
-            .thenComparingLong(campaign -> campaign.schedule.leasedAt);
+            .thenComparing(campaign -> campaign.leasedCount >= campaign.targetCount)
+            .thenComparingLong(campaign -> -(long) campaign.priority)
+            // Merge checks are tied, so the first of candidates wins, which is the oldest.
+            .thenComparingInt(campaign -> campaign.isMergeCheck() ? -1 : campaign.leasedCount)
+            .thenComparingLong(
+                campaign -> campaign.isMergeCheck() ? 0 : campaign.schedule.leasedAt);
     while (changedTasks.size() < maxCount && !candidates.isEmpty()) {
       RunningCampaign campaign = Collections.min(candidates, leaseOrder);
-      List<WorkerSession> suitableSessions = listSuitableWorkers(campaign, freeSessions, fallback);
+      List<WorkerSession> suitableSessions = listSuitableWorkers(campaign, freeSessions, pass);
       OpenTask task = suitableSessions.isEmpty() ? null : takeTask(campaign, maxCount);
       if (task == null) {
         candidates.remove(campaign);
@@ -109,10 +129,6 @@ final class LeaseAllocator {
   private boolean isInBackoff(RunningCampaign campaign) {
     return campaign.schedule.faultNumbersByWorker.size() >= workers.workerCount()
         && clockMillis < campaign.schedule.backoffEndsAt;
-  }
-
-  private long getEffectivePriority(RunningCampaign campaign) {
-    return isInBackoff(campaign) ? Integer.MIN_VALUE - 1L : campaign.priority;
   }
 
   private @Nullable OpenTask takeTask(RunningCampaign campaign, long maxCount) throws SQLException {
@@ -146,13 +162,21 @@ final class LeaseAllocator {
   }
 
   private List<WorkerSession> listSuitableWorkers(
-      RunningCampaign campaign, Set<WorkerSession> freeSessions, boolean fallback) {
+      RunningCampaign campaign, Set<WorkerSession> freeSessions, Pass pass) {
+    boolean onlyWarm = pass == Pass.WARM && !campaign.mergeQueued;
+    if ((pass == Pass.WARM && isInBackoff(campaign))
+        || (onlyWarm && campaign.leasedCount >= campaign.targetCount)
+        || (campaign.queuedCount == 0 && !campaign.hasSeries())) {
+      return List.of();
+    }
     return freeSessions.stream()
+        .filter(session -> !onlyWarm || session.hasOpened(campaign.id))
         .filter(
             session ->
                 countHealthyWorkers(campaign) <= 0
                     || !campaign.schedule.faultNumbersByWorker.containsKey(session.getWorkerId()))
-        .filter(session -> session.acceptsProperties(campaign.systemProperties, fallback))
+        .filter(
+            session -> session.acceptsProperties(campaign.systemProperties, pass == Pass.FALLBACK))
         .limit(CANDIDATE_COUNT)
         .toList();
   }
@@ -180,6 +204,7 @@ final class LeaseAllocator {
     changedTasks.add(task);
     campaign.queuedCount = Math.max(0, campaign.queuedCount - 1);
     campaign.leasedCount++;
+    campaign.schedule.started = true;
     if (!task.key.isMerge()) {
       campaign.schedule.leasedAt = clockMillis;
       campaign.schedule.retriedTaskCount += task.attemptCount == 2 ? 1 : 0;
@@ -205,44 +230,33 @@ final class LeaseAllocator {
     }
   }
 
-  /**
-   * Stops as many tasks of each campaign as exceed its max-min fair share of {@code threadCount}.
-   */
-  private void preemptTasks(List<WorkerSession> sessions, long threadCount) {
-    List<RunningCampaign> remaining = new ArrayList<>(campaigns);
-    remaining.sort(
-        Comparator.comparingLong((RunningCampaign campaign) -> -getEffectivePriority(campaign))
-            .thenComparingInt(LeaseAllocator::countDemand));
-    double unassignedCount = (double) threadCount;
-    while (!remaining.isEmpty()) {
-      RunningCampaign campaign = remaining.remove(0);
-      long peerCount =
-          remaining.stream()
-              .filter(other -> getEffectivePriority(other) == getEffectivePriority(campaign))
-              .count();
-      double share = Math.min(countDemand(campaign), unassignedCount / (peerCount + 1));
-      unassignedCount -= share;
-      // A merge ends soon by itself.
-      double allowedCount =
-          Math.ceil(share) + (campaign.schedule.mergeOpen && !campaign.mergeQueued ? 1 : 0);
-      for (WorkerSession session : sessions) {
-        for (OpenTask task : session.preemptibleTasks) {
-          if (campaign.leasedCount - campaign.stoppingCount > allowedCount
-              && task.key.campaignId().equals(campaign.id)
-              && !session.request.leaving()
-              && session.request.pinnedProperties() == null
-              && !campaign.schedule.hasSearchEnded()) {
-            task.stopping = true;
-            campaign.stoppingCount++;
-            changedTasks.add(task);
-            session.stoppedTasks.add(task.key);
-          }
-        }
+  /** Stops as many tasks of {@code campaign} as exceed its target. */
+  private void preemptTasks(RunningCampaign campaign, List<WorkerSession> sessions) {
+    if (campaign.schedule.hasSearchEnded()) {
+      return;
+    }
+    // A merge ends soon by itself.
+    int allowedCount =
+        campaign.targetCount + (campaign.schedule.mergeOpen && !campaign.mergeQueued ? 1 : 0);
+    for (WorkerSession session : sessions) {
+      if (campaign.leasedCount - campaign.stoppingCount <= allowedCount) {
+        return;
+      }
+      if (!session.request.leaving() && session.request.pinnedProperties() == null) {
+        preemptTasks(campaign, session, allowedCount);
       }
     }
   }
 
-  private static int countDemand(RunningCampaign campaign) {
-    return campaign.hasSeries() ? Integer.MAX_VALUE : campaign.leasedCount + campaign.queuedCount;
+  private void preemptTasks(RunningCampaign campaign, WorkerSession session, int allowedCount) {
+    for (OpenTask task : session.preemptibleTasks) {
+      if (campaign.leasedCount - campaign.stoppingCount > allowedCount
+          && task.key.campaignId().equals(campaign.id)) {
+        task.stopping = true;
+        campaign.stoppingCount++;
+        changedTasks.add(task);
+        session.stoppedTasks.add(task.key);
+      }
+    }
   }
 }

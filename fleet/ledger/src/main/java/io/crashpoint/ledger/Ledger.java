@@ -13,7 +13,8 @@ public record Ledger(
     CampaignTable campaigns,
     TaskTable tasks,
     ArtifactTable artifacts,
-    HistoryTable histories)
+    HistoryTable histories,
+    TeamTable teams)
     implements AutoCloseable {
   /**
    * Opens and migrates the database at {@code url}.
@@ -39,7 +40,8 @@ public record Ledger(
         new CampaignTable(throttled),
         new TaskTable(throttled),
         new ArtifactTable(throttled),
-        new HistoryTable(throttled));
+        new HistoryTable(throttled),
+        new TeamTable(throttled));
   }
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */

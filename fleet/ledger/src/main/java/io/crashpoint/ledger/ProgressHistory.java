@@ -40,6 +40,11 @@ final class ProgressHistory {
     }
   }
 
+  /** Returns the most findings that a merge has reported. */
+  int getFindingCount() {
+    return findingCount;
+  }
+
   /** Returns the runs a second in about the last {@link #WINDOW_MILLIS}. */
   double computeRate() {
     Sample first = samples.get(0);

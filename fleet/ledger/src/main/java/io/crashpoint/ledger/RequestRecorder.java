@@ -56,7 +56,13 @@ final class RequestRecorder {
     loadTasks(sessions);
     for (WorkerSession session : sessions) {
       for (Completion completion : session.request.completions()) {
-        session.outcomes.add(recordCompletion(session.getWorkerId(), completion));
+        CompletionOutcome outcome = recordCompletion(session.getWorkerId(), completion);
+        session.outcomes.add(outcome);
+        // A repeated completion has another outcome, so it is not counted again.
+        if (outcome == CompletionOutcome.STORED || outcome == CompletionOutcome.FAILED) {
+          Objects.requireNonNull(campaigns.get(completion.lease().campaignId())).cpuMillis +=
+              completion.cpuMillis();
+        }
       }
       session.request.heldTasks().forEach(held -> recordHeldTask(session, held));
     }

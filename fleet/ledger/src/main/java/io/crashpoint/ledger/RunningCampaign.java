@@ -6,6 +6,7 @@ import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Revision;
 import io.crashpoint.ledger.message.TaskKey;
+import io.crashpoint.ledger.message.TeamUsage;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeResult;
@@ -30,6 +31,17 @@ final class RunningCampaign {
       "worker_id = '' AND (failure_count >= %s OR expired_count >= %s)"
           .formatted(OpenTask.MAX_FAILURE_COUNT, OpenTask.MAX_EXPIRED_COUNT);
 
+  /** A campaign with more runs would block the queue of merge checks for too long. */
+  private static final long MAX_QUEUED_RUN_COUNT = 50_000;
+
+  /** At 24 ms each, these runs take as long as a worker's cold start, 12 s. */
+  private static final double RUNS_PER_COLD_START = 500;
+
+  private static final double MIN_WIDTH = 16;
+
+  /** A check that outlasts two cold starts has slower runs, which pay for twice the threads. */
+  private static final long WIDTH_DOUBLING_MILLIS = 24_000;
+
   final String id;
   final int priority;
   final long heapBytesPerTask;
@@ -40,9 +52,20 @@ final class RunningCampaign {
   int stoppingCount;
   boolean mergeQueued;
 
+  /** The threads that {@link ThreadShares} has assigned to it in this cycle. */
+  int targetCount;
+
+  /** The CPU time of the attempts that this cycle has recorded. */
+  long cpuMillis;
+
   private final Transaction transaction;
   private final long timeLimitMillis;
+  private final String team;
+  private final int teamSharePercent;
+  private final long createdAtMillis;
   private final byte[] storedSchedule;
+  private final boolean storedStarted;
+  private final int storedFindingCount;
   private final List<Object[]> closedKeys = new ArrayList<>();
   private final List<Object[]> finishedRows = new ArrayList<>();
   private final List<Object[]> outcomeRows = new ArrayList<>();
@@ -62,6 +85,11 @@ final class RunningCampaign {
         properties == null
             ? Map.of()
             : Codec.decodeValue(properties, CampaignTable.StringMap.class).values();
+    team = row.getString(7);
+    teamSharePercent = row.getInt(8);
+    createdAtMillis = row.getLong(9);
+    storedStarted = schedule.started;
+    storedFindingCount = schedule.history.getFindingCount();
   }
 
   /** Returns the running campaigns of {@code checkerId} by id, oldest first. */
@@ -70,7 +98,7 @@ final class RunningCampaign {
     Map<String, RunningCampaign> campaigns = new LinkedHashMap<>();
     transaction
         .queryRows(
-            "SELECT id, priority, heap_bytes, time_limit_millis, schedule, system_properties FROM campaign WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
+            "SELECT id, priority, heap_bytes, time_limit_millis, schedule, system_properties, team_name, share_percent, created_at FROM campaign JOIN team ON name = team_name WHERE state = 'RUNNING' AND checker_id = ? ORDER BY created_at, id",
             row -> new RunningCampaign(transaction, row),
             checkerId)
         .forEach(campaign -> campaigns.put(campaign.id, campaign));
@@ -83,6 +111,37 @@ final class RunningCampaign {
 
   boolean hasSeries() {
     return schedule.seriesInput != null && !schedule.hasSearchEnded();
+  }
+
+  /** Returns whether it is served in order of arrival among the campaigns of its priority. */
+  boolean isMergeCheck() {
+    return priority > 0 && !hasSeries() && schedule.plannedRunCount <= MAX_QUEUED_RUN_COUNT;
+  }
+
+  ThreadShares.Request requestThreads(boolean inBackoff) {
+    double width =
+        Math.scalb(
+            Math.max(MIN_WIDTH, schedule.plannedRunCount / RUNS_PER_COLD_START),
+            (int) (schedule.servedMillis / WIDTH_DOUBLING_MILLIS));
+    return new ThreadShares.Request(
+        team,
+        teamSharePercent,
+        priority,
+        isMergeCheck(),
+        hasSeries() ? Integer.MAX_VALUE : leasedCount + queuedCount,
+        isMergeCheck() ? width : Integer.MAX_VALUE,
+        inBackoff);
+  }
+
+  /** Returns what this transaction adds to its team's usage. */
+  TeamUsage computeUsage() throws SQLException {
+    boolean starting = schedule.started && !storedStarted;
+    return new TeamUsage(
+        team,
+        starting ? 1 : 0,
+        starting ? Math.max(0, transaction.getTimeMillis() - createdAtMillis) : 0,
+        cpuMillis,
+        schedule.history.getFindingCount() - storedFindingCount);
   }
 
   boolean hasTimeLimit() {
@@ -224,6 +283,7 @@ final class RunningCampaign {
         result.state(),
         id);
     schedule.history.addProgress(schedule.servedMillis, result.progress());
+    schedule.plannedRunCount = result.progress().plannedRunCount();
     schedule.seriesInput = result.seriesInput();
     if (result.endsSearch()) {
       endSearch();

@@ -3,6 +3,7 @@ package io.crashpoint.ledger;
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.Exchange;
+import io.crashpoint.ledger.message.TeamUsage;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,9 +131,12 @@ public final class Scheduler {
     new LeaseAllocator(transaction, campaigns.values(), totals, clockMillis)
         .allocateWorkers(sessions);
     workers.saveFreeThreads(sessions);
+    List<TeamUsage> usage = new ArrayList<>();
     for (RunningCampaign campaign : loadedCampaigns) {
       campaign.saveSchedule();
+      usage.add(campaign.computeUsage());
     }
+    TeamTable.addUsage(transaction, usage);
     // Between the bounds, the whole fleet sends 1,000 heartbeats a second.
     long heartbeatMillis =
         Math.max(MIN_HEARTBEAT_MILLIS, Math.min(MAX_HEARTBEAT_MILLIS, totals.workerCount()));

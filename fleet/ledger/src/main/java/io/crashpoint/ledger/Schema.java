@@ -111,6 +111,15 @@ final class Schema {
           ALTER TABLE finished_task ADD COLUMN error_count BIGINT NOT NULL DEFAULT 0;
           CREATE INDEX artifact_by_upload ON artifact (uploaded_at, hash);
           CREATE INDEX campaign_by_creation ON campaign (created_at, id);
+          CREATE TABLE team (
+            name TEXT PRIMARY KEY, share_percent INTEGER NOT NULL, max_priority INTEGER NOT NULL,
+            started_count BIGINT NOT NULL DEFAULT 0, queue_millis BIGINT NOT NULL DEFAULT 0,
+            cpu_millis BIGINT NOT NULL DEFAULT 0, finding_count BIGINT NOT NULL DEFAULT 0);
+          INSERT INTO team (name, share_percent, max_priority) VALUES ('operator', 100, 2147483647);
+          CREATE TABLE token (
+            hash TEXT PRIMARY KEY, team_name TEXT NOT NULL, read_only BOOLEAN NOT NULL, revoked BOOLEAN NOT NULL,
+            created_at BIGINT NOT NULL);
+          ALTER TABLE campaign ADD COLUMN team_name TEXT NOT NULL DEFAULT 'operator';
           CREATE TABLE finding_history (series TEXT PRIMARY KEY, updated_at BIGINT NOT NULL, content BYTEA NOT NULL);
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
           DELETE FROM open_task;

@@ -11,12 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How an attempt ended. Exactly one of {@code result}, {@code merge} and {@code failure} is set.
+ *
+ * @param cpuMillis the attempt's CPU time; a spool file of release 0.4.0 lacks it
  */
 public record Completion(
     Lease lease,
     @Nullable TaskResult result,
     @Nullable MergeResult merge,
-    @Nullable Failure failure) {
+    @Nullable Failure failure,
+    long cpuMillis) {
   /** What ended an attempt without a result. */
   public enum Cause {
     /** The task, as far as the worker can tell. */
@@ -54,6 +57,19 @@ public record Completion(
     if (merge != null) {
       checkMerge(merge);
     }
+  }
+
+  /** Creates a completion without CPU time. */
+  public Completion(
+      Lease lease,
+      @Nullable TaskResult result,
+      @Nullable MergeResult merge,
+      @Nullable Failure failure) {
+    this(lease, result, merge, failure, 0);
+  }
+
+  public Completion withCpuMillis(long millis) {
+    return new Completion(lease, result, merge, failure, millis);
   }
 
   public static Completion createFailure(Lease lease, String message, String lastStep) {

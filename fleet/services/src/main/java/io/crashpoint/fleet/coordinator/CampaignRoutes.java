@@ -6,10 +6,15 @@ import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.Submission;
 import io.javalin.http.Context;
+import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.NotFoundResponse;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The requests of submitters. */
 final class CampaignRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(CampaignRoutes.class);
+
   private final Ledger ledger;
   private final Dispatcher dispatcher;
   private final String checkerId;
@@ -30,7 +35,11 @@ final class CampaignRoutes {
         Codec.encodeValue(
             ledger
                 .campaigns()
-                .submitCampaign(String.valueOf(context.queryParam("id")), checkerId, submission)));
+                .submitCampaign(
+                    String.valueOf(context.queryParam("id")),
+                    checkerId,
+                    AccessControl.getCaller(context).teamName(),
+                    submission)));
     dispatcher.requestCycle();
   }
 
@@ -78,11 +87,27 @@ final class CampaignRoutes {
   }
 
   void cancelCampaign(Context context) {
-    ledger.campaigns().cancelCampaign(findCampaign(context).id());
+    String id = findCampaign(context).id();
+    if (!canChangeCampaign(context)) {
+      throw new ForbiddenResponse("campaign " + id + " belongs to another team");
+    }
+    ledger.campaigns().cancelCampaign(id);
+    LOG.info("team {} cancelled campaign {}", AccessControl.getCaller(context).teamName(), id);
   }
 
+  /** Anyone else's download leaves the campaign for its own team to report. */
   void markReported(Context context) {
-    ledger.campaigns().markReported(context.pathParam("id"));
+    if (canChangeCampaign(context)) {
+      ledger.campaigns().markReported(context.pathParam("id"));
+    }
+  }
+
+  private boolean canChangeCampaign(Context context) {
+    return ledger
+        .campaigns()
+        .findTeamName(context.pathParam("id"))
+        .filter(AccessControl.getCaller(context)::canChangeCampaign)
+        .isPresent();
   }
 
   void deleteCampaign(Context context) {

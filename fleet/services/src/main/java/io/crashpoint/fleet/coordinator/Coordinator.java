@@ -1,8 +1,8 @@
 package io.crashpoint.fleet.coordinator;
 
+import io.crashpoint.fleet.coordinator.AccessControl.Permission;
 import io.crashpoint.fleet.page.PageRoutes;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
-import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.Scheduler;
 import io.crashpoint.ledger.database.LedgerException;
@@ -12,10 +12,7 @@ import io.javalin.compression.CompressionStrategy;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.ConflictResponse;
 import io.javalin.http.Context;
-import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.Handler;
-import io.javalin.http.UnauthorizedResponse;
-import io.javalin.security.BasicAuthCredentials;
 import io.javalin.util.JavalinBindException;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
@@ -37,6 +34,9 @@ import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
 /** The HTTP server: routes, authentication, health and metrics. */
 public final class Coordinator implements AutoCloseable {
+  /** Answers 200 if the request's token is valid. */
+  public static final String TOKEN_CHECK_PATH = "/v1/token";
+
   private static final double DEGRADED_DELAY_SECONDS = 1;
   private static final int ACCEPT_QUEUE_SIZE = 4_096;
   private static final int MAX_PENDING_KIB = 256 << 10;
@@ -47,6 +47,7 @@ public final class Coordinator implements AutoCloseable {
   private final CoordinatorSettings settings;
   private final String checkerId;
   private final Ledger ledger;
+  private final AccessControl access;
   private final Replication replication;
   private final Scheduler scheduler;
   private final PrometheusMeterRegistry metrics =
@@ -85,6 +86,7 @@ public final class Coordinator implements AutoCloseable {
     this.settings = settings;
     this.ledger = ledger;
     this.checkerId = checkerId;
+    access = new AccessControl(settings, ledger.teams());
     new JvmMemoryMetrics().bindTo(metrics);
     new ProcessorMetrics().bindTo(metrics);
     this.replication = replication;
@@ -146,55 +148,24 @@ public final class Coordinator implements AutoCloseable {
     config.jetty.threadPool = new QueuedThreadPool(MAX_THREAD_COUNT);
     config.jetty.addConnector(this::createConnector);
     UploadRoutes uploads = new UploadRoutes(ledger.artifacts(), maxPendingKib << 10);
-    CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
     replication.addRoutes(config, scheduler);
-    addReadRoute(config, "/v1/backup", requireSubmitter(replication::sendBackup));
     addReadRoute(config, "/health", this::checkHealth);
-    addReadRoute(config, "/metrics", requireToken(context -> context.result(metrics.scrape())));
-    config.routes.post("/v1/work/exchange", requireToken(requireChecker(work::exchangeTasks)));
-    // A worker of another release may send other requests, and must learn why it is refused.
-    config.routes.post(
-        "/v1/work/{request}", requireToken(requireChecker(context -> context.status(404))));
-    addReadRoute(config, "/v1/work/campaigns/{id}", requireToken(work::sendSpecification));
-    addReadRoute(
-        config,
-        "/v1/work/campaigns/{id}/merges/{task}",
-        requireToken(requireChecker(work::sendMergeInput)));
-    config.routes.post(
-        "/v1/work/campaigns/{id}/artifacts", requireToken(uploads::saveCampaignArtifact));
-    addReadRoute(config, "/v1/work/artifacts/{hash}", requireToken(work::sendArtifact));
-    config.routes.post("/v1/artifacts", requireSubmitter(uploads::saveArtifact));
-    config.routes.post("/v1/artifacts/{hash}/renew", requireSubmitter(uploads::renewArtifact));
-    config.routes.post(
-        "/v1/campaigns", requireSubmitter(requireChecker(campaigns::submitCampaign)));
-    addReadRoute(
-        config, "/v1/campaigns", requireSubmitter(refuseOtherChecker(campaigns::listCampaigns)));
-    addReadRoute(
-        config, "/v1/campaigns/{id}", requireSubmitter(refuseOtherChecker(campaigns::sendStatus)));
-    addReadRoute(config, "/v1/campaigns/{id}/tasks/{task}", requireSubmitter(campaigns::sendTask));
-    addReadRoute(
-        config,
-        "/v1/campaigns/{id}/attachments-after/{task}",
-        requireSubmitter(campaigns::listAttachments));
-    addReadRoute(
-        config,
-        "/v1/campaigns/{id}/digests-after/{task}",
-        requireSubmitter(campaigns::listDigests));
-    config.routes.post("/v1/campaigns/{id}/cancel", requireSubmitter(campaigns::cancelCampaign));
-    config.routes.post("/v1/campaigns/{id}/report", requireSubmitter(campaigns::markReported));
-    config.routes.post("/v1/campaigns/{id}/delete", requireSubmitter(campaigns::deleteCampaign));
+    addWorkRoutes(config, uploads);
+    addCampaignRoutes(config, uploads);
+    addTeamRoutes(config);
+    addReadRoute(config, "/v1/backup", Permission.MANAGE, replication::sendBackup);
     PageRoutes pages = new PageRoutes(ledger);
-    addReadRoute(config, "/", requirePassword(pages::sendCampaignList));
-    addReadRoute(config, "/findings", requirePassword(pages::sendFindings));
-    addReadRoute(config, "/campaigns/{id}", requirePassword(pages::sendCampaign));
+    addReadRoute(config, "/", access.requirePassword(pages::sendCampaignList));
+    addReadRoute(config, "/findings", access.requirePassword(pages::sendFindings));
+    addReadRoute(config, "/campaigns/{id}", access.requirePassword(pages::sendCampaign));
     addReadRoute(
         config,
         "/campaigns/{id}/report",
-        requirePassword(context -> pages.sendFile(context, "report.html")));
+        access.requirePassword(context -> pages.sendFile(context, "report.html")));
     addReadRoute(
         config,
         "/campaigns/{id}/<path>",
-        requirePassword(context -> pages.sendFile(context, context.pathParam("path"))));
+        access.requirePassword(context -> pages.sendFile(context, context.pathParam("path"))));
     config.routes.exception(
         LedgerException.class,
         (exception, context) -> context.status(503).result(String.valueOf(exception.getMessage())));
@@ -204,6 +175,72 @@ public final class Coordinator implements AutoCloseable {
             context
                 .status(exception instanceof NotDurableException ? 503 : 400)
                 .result(String.valueOf(exception.getMessage())));
+  }
+
+  private void addWorkRoutes(JavalinConfig config, UploadRoutes uploads) {
+    addReadRoute(config, "/metrics", Permission.WORK, context -> context.result(metrics.scrape()));
+    addWriteRoute(
+        config, "/v1/work/exchange", Permission.WORK, requireChecker(work::exchangeTasks));
+    // A worker of another release may send other requests, and must learn why it is refused.
+    addWriteRoute(
+        config,
+        "/v1/work/{request}",
+        Permission.WORK,
+        requireChecker(context -> context.status(404)));
+    addReadRoute(config, "/v1/work/campaigns/{id}", Permission.WORK, work::sendSpecification);
+    addReadRoute(
+        config,
+        "/v1/work/campaigns/{id}/merges/{task}",
+        Permission.WORK,
+        requireChecker(work::sendMergeInput));
+    addWriteRoute(
+        config,
+        "/v1/work/campaigns/{id}/artifacts",
+        Permission.WORK,
+        uploads::saveCampaignArtifact);
+    addReadRoute(config, "/v1/work/artifacts/{hash}", Permission.WORK, work::sendArtifact);
+  }
+
+  private void addCampaignRoutes(JavalinConfig config, UploadRoutes uploads) {
+    CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
+    addWriteRoute(config, "/v1/artifacts", Permission.SUBMIT, uploads::saveArtifact);
+    addWriteRoute(config, "/v1/artifacts/{hash}/renew", Permission.SUBMIT, uploads::renewArtifact);
+    addReadRoute(config, "/v1/artifacts/{hash}", Permission.READ, work::sendArtifact);
+    addWriteRoute(
+        config, "/v1/campaigns", Permission.SUBMIT, requireChecker(campaigns::submitCampaign));
+    addReadRoute(
+        config, "/v1/campaigns", Permission.READ, refuseOtherChecker(campaigns::listCampaigns));
+    String path = "/v1/campaigns/{id}";
+    addReadRoute(config, path, Permission.READ, refuseOtherChecker(campaigns::sendStatus));
+    addReadRoute(config, path + "/tasks/{task}", Permission.READ, campaigns::sendTask);
+    addReadRoute(
+        config, path + "/attachments-after/{task}", Permission.READ, campaigns::listAttachments);
+    addReadRoute(config, path + "/digests-after/{task}", Permission.READ, campaigns::listDigests);
+    addWriteRoute(config, path + "/cancel", Permission.SUBMIT, campaigns::cancelCampaign);
+    addWriteRoute(config, path + "/report", Permission.READ, campaigns::markReported);
+    addWriteRoute(config, path + "/delete", Permission.MANAGE, campaigns::deleteCampaign);
+  }
+
+  private void addTeamRoutes(JavalinConfig config) {
+    TeamRoutes teams = new TeamRoutes(ledger.teams());
+    addReadRoute(config, TOKEN_CHECK_PATH, Permission.MONITOR, context -> context.result("ok\n"));
+    addReadRoute(config, "/metrics/teams", Permission.MONITOR, teams::sendMetrics);
+    addReadRoute(config, "/v1/tokens", Permission.MANAGE, refuseOtherChecker(teams::listTokens));
+    addWriteRoute(config, "/v1/tokens", Permission.MANAGE, requireChecker(teams::createToken));
+    // No build is required, so that a token can be revoked during an upgrade.
+    addWriteRoute(config, "/v1/tokens/revoke", Permission.MANAGE, teams::revokeToken);
+    addWriteRoute(
+        config, "/v1/teams/limits", Permission.MANAGE, requireChecker(teams::changeLimits));
+  }
+
+  private void addWriteRoute(
+      JavalinConfig config, String path, Permission permission, Handler handler) {
+    config.routes.post(path, access.requirePermission(permission, handler));
+  }
+
+  private void addReadRoute(
+      JavalinConfig config, String path, Permission permission, Handler handler) {
+    addReadRoute(config, path, access.requirePermission(permission, handler));
   }
 
   /** Without a HEAD route, Javalin answers 200 and calls no handler. */
@@ -262,46 +299,6 @@ public final class Coordinator implements AutoCloseable {
     if (replication.runsTransactions()) {
       ledger.campaigns().pruneCampaigns(retention);
     }
-  }
-
-  /** A submitter's code runs on every worker, so its token also grants what a worker's does. */
-  private Handler requireToken(Handler handler) {
-    return context -> {
-      if (!settings.acceptsToken(context.header("Authorization"))) {
-        throw new UnauthorizedResponse(
-            "missing or wrong token; set " + AccessToken.ENVIRONMENT_VARIABLE);
-      }
-      handler.handle(context);
-    };
-  }
-
-  private Handler requireSubmitter(Handler handler) {
-    return requireToken(
-        context -> {
-          if (!settings.submitterToken().matchesHeader(context.header("Authorization"))) {
-            throw new ForbiddenResponse(
-                "this request needs the submitter token, not the worker token");
-          }
-          handler.handle(context);
-        });
-  }
-
-  /**
-   * A browser sends no bearer token, so a page also accepts the submitter token as a Basic
-   * password.
-   */
-  private Handler requirePassword(Handler handler) {
-    return context -> {
-      String header = context.header("Authorization");
-      BasicAuthCredentials credentials = context.basicAuthCredentials();
-      if (!settings
-          .submitterToken()
-          .matchesHeader(credentials == null ? header : "Bearer " + credentials.getPassword())) {
-        context.header("WWW-Authenticate", "Basic realm=\"submitter token\"");
-        throw new UnauthorizedResponse("enter the submitter token as the password");
-      }
-      handler.handle(context);
-    };
   }
 
   /** Another build may be unable to decode the response. A probe, such as curl, names no build. */

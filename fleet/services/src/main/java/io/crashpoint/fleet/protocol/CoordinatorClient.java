@@ -214,7 +214,9 @@ public final class CoordinatorClient {
 
   public byte[] fetchArtifact(String hash) throws IOException, InterruptedException {
     ArtifactTable.checkHash(hash);
-    byte[] content = sendRequest("GET", ARTIFACT_PATH + hash, new byte[0], WORK_TIMEOUT);
+    // Any replica serves ARTIFACT_PATH, but only the leader can verify a team's token.
+    String path = (token.isTeamToken() ? "artifacts/" : ARTIFACT_PATH) + hash;
+    byte[] content = sendRequest("GET", path, new byte[0], WORK_TIMEOUT);
     if (!ArtifactTable.computeHash(content).equals(hash)) {
       throw new IOException("the content of artifact " + hash + " does not have that hash");
     }
@@ -260,13 +262,7 @@ public final class CoordinatorClient {
    */
   public String submitCampaign(String newId, Submission submission)
       throws IOException, InterruptedException {
-    return Codec.decodeValue(
-        sendRequest(
-            "POST",
-            "campaigns?id=" + TaskKey.checkCampaignId(newId),
-            Codec.encodeValue(submission),
-            READ_TIMEOUT),
-        String.class);
+    return postValue("campaigns?id=" + TaskKey.checkCampaignId(newId), submission, String.class);
   }
 
   /** Returns all campaigns, oldest first. */
@@ -343,7 +339,13 @@ public final class CoordinatorClient {
     return formatCampaignPath(key.campaignId()) + "/" + resource + "/" + key.taskId();
   }
 
-  private <T> T fetchValue(String path, Class<T> type) throws IOException, InterruptedException {
+  public <T> T postValue(String path, Object value, Class<T> type)
+      throws IOException, InterruptedException {
+    return Codec.decodeValue(
+        sendRequest("POST", path, Codec.encodeValue(value), READ_TIMEOUT), type);
+  }
+
+  public <T> T fetchValue(String path, Class<T> type) throws IOException, InterruptedException {
     return Codec.decodeValue(sendRequest("GET", path, new byte[0], READ_TIMEOUT), type);
   }
 

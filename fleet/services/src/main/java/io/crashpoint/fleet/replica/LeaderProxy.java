@@ -1,8 +1,10 @@
 package io.crashpoint.fleet.replica;
 
+import io.crashpoint.fleet.coordinator.Coordinator;
 import io.crashpoint.fleet.coordinator.CoordinatorSettings;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.protocol.HttpTransfer;
+import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.replica.Leadership;
 import io.crashpoint.ledger.replica.ReplicatedDatabase;
@@ -61,6 +63,10 @@ final class LeaderProxy implements Handler {
       return;
     }
     boolean hasBody = context.method().equals(HandlerType.POST);
+    if (hasBody && hasTeamToken(context) && !verifyTeamToken(context, leadership)) {
+      context.skipRemainingHandlers();
+      return;
+    }
     Semaphore permits = hasBody ? bodyBytePermits : readPermits;
     long length = context.req().getContentLengthLong();
     int permitCount =
@@ -78,6 +84,36 @@ final class LeaderProxy implements Handler {
     }
   }
 
+  private static boolean hasTeamToken(Context context) {
+    return AccessToken.findTeamToken(context.header("Authorization")) != null;
+  }
+
+  /** Asks the leader before the body is buffered, and answers with its refusal if there is one. */
+  private boolean verifyTeamToken(Context context, Leadership leadership)
+      throws InterruptedException {
+    try {
+      HttpResponse<byte[]> response =
+          peers.forwardRequest(leadership, createRequest(context), Coordinator.TOKEN_CHECK_PATH);
+      if (response.statusCode() != 200) {
+        context.status(response.statusCode()).result(response.body());
+      }
+      return response.statusCode() == 200;
+    } catch (IOException exception) {
+      throw new LedgerException("leader", exception);
+    }
+  }
+
+  private static HttpRequest.Builder createRequest(Context context) {
+    HttpRequest.Builder request = HttpRequest.newBuilder().header(FORWARDED_HEADER, "true");
+    for (String name : List.of("Authorization", CoordinatorClient.CHECKER_HEADER)) {
+      String value = context.header(name);
+      if (value != null) {
+        request.header(name, value);
+      }
+    }
+    return request;
+  }
+
   /** This coordinator itself refuses a body without a token, or one that is too large. */
   private boolean isLocal(Context context) {
     String path = context.path();
@@ -87,7 +123,7 @@ final class LeaderProxy implements Handler {
       return true;
     }
     if (context.method().equals(HandlerType.POST)) {
-      return !settings.acceptsToken(context.header("Authorization"))
+      return !(settings.acceptsToken(context.header("Authorization")) || hasTeamToken(context))
           || context.req().getContentLengthLong() > CoordinatorClient.MAX_REQUEST_BYTES;
     }
     return path.startsWith(ARTIFACT_PATH)
@@ -97,15 +133,8 @@ final class LeaderProxy implements Handler {
   private void forwardRequest(Context context, Leadership leadership, byte[] body)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder()
-            .header(FORWARDED_HEADER, "true")
+        createRequest(context)
             .method(context.req().getMethod(), HttpTransfer.createPublisher(body, () -> {}));
-    for (String name : List.of("Authorization", CoordinatorClient.CHECKER_HEADER)) {
-      String value = context.header(name);
-      if (value != null) {
-        request.header(name, value);
-      }
-    }
     String query = context.queryString();
     HttpResponse<byte[]> response =
         peers.forwardRequest(

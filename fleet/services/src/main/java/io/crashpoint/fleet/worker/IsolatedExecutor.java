@@ -91,7 +91,7 @@ final class IsolatedExecutor implements AutoCloseable {
       replacementDue = true;
     }
     return new ExecutedTask(
-        finish.completion(),
+        finish.completion().withCpuMillis(finish.cpuMillis()),
         startedAtMillis,
         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
         finish.cpuMillis());

@@ -76,7 +76,8 @@ final class Spool {
   private void addFailure(ExecutedTask executed, String message) {
     addTask(
         new ExecutedTask(
-            Completion.createFailure(executed.completion().lease(), message, ""),
+            Completion.createFailure(executed.completion().lease(), message, "")
+                .withCpuMillis(executed.cpuMillis()),
             executed.startedAtMillis(),
             executed.elapsedMillis(),
             executed.cpuMillis()));

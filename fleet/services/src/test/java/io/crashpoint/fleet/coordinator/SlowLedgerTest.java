@@ -52,7 +52,8 @@ final class SlowLedgerTest {
                     ledger.campaigns(),
                     ledger.tasks(),
                     ledger.artifacts(),
-                    ledger.histories()),
+                    ledger.histories(),
+                    ledger.teams()),
                 "checker",
                 Duration.ofDays(1))) {
       CoordinatorClient client =
