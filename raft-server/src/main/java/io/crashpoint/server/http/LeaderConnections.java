@@ -26,6 +26,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FutureListener;
 import java.io.IOException;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderConnections {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int MAX_RESPONSE_BYTES = 16 << 20;
+  private static final AttributeKey<String> PROOF = AttributeKey.valueOf("request-proof");
 
   record Response(int status, HttpHeaders headers, byte[] body) {}
 
@@ -52,6 +54,7 @@ final class LeaderConnections {
               1, new DefaultThreadFactory("forwarder", true), NioIoHandler.newFactory())
           .next();
   private final Map<NodeAddress, ChannelPool> pools = new HashMap<>();
+  private final Map<NodeAddress, String> latestProofs = new HashMap<>();
 
   Executor getExecutor() {
     return eventLoop;
@@ -76,6 +79,7 @@ final class LeaderConnections {
         .set(LeaderForwarder.FORWARDED_HEADER, proof);
     eventLoop.execute(
         () -> {
+          latestProofs.put(address, proof);
           ChannelPool pool = pools.computeIfAbsent(address, this::createPool);
           FutureListener<Channel> sender =
               acquisition -> {
@@ -109,6 +113,7 @@ final class LeaderConnections {
         new AbstractChannelPoolHandler() {
           @Override
           public void channelCreated(Channel channel) {
+            channel.attr(PROOF).set(latestProofs.get(address));
             channel
                 .pipeline()
                 .addLast(
@@ -116,7 +121,17 @@ final class LeaderConnections {
                     new HttpObjectAggregator(MAX_RESPONSE_BYTES),
                     new Exchange());
           }
-        });
+        },
+        channel -> eventLoop.newSucceededFuture(isCurrent(channel, address)),
+        /* releaseHealthCheck= */ false);
+  }
+
+  /**
+   * An idle connection has no keep-alive. The peer connection has one, and gets a new proof when it
+   * is replaced. A connection from before that may be half-open.
+   */
+  private boolean isCurrent(Channel channel, NodeAddress address) {
+    return channel.isActive() && channel.attr(PROOF).get().equals(latestProofs.get(address));
   }
 
   /** Receives the response to the one request that a connection carries at a time. */

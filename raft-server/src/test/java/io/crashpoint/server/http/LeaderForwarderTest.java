@@ -9,7 +9,9 @@ import io.crashpoint.server.config.ClusterConfig;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.transport.ForwardingProofs;
+import io.crashpoint.transport.NodeAddress;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.io.InputStreamReader;
 import java.lang.reflect.Proxy;
 import java.net.ConnectException;
@@ -65,6 +67,43 @@ class LeaderForwarderTest {
         assertThatThrownBy(answer::join).hasMessageContaining(expectedMessage);
       }
     }
+  }
+
+  /** The first socket stays open and silent, like that of a machine that lost its power. */
+  @Test
+  void idleConnectionIsNotReusedAfterThePeerReconnects() throws Exception {
+    try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      listener.setSoTimeout(10_000);
+      var address = new NodeAddress("127.0.0.1", listener.getLocalPort());
+      var connections = new LeaderConnections();
+      var request = new ApiRequest("GET", "/v1/keys/key", new byte[0], true);
+      var response = connections.sendRequest(address, request, "first");
+
+      try (Socket first = listener.accept()) {
+        answerRequest(first);
+        assertThat(response.join().status()).isEqualTo(200);
+        response = connections.sendRequest(address, request, "first");
+        answerRequest(first);
+        assertThat(response.join().status()).isEqualTo(200);
+
+        response = connections.sendRequest(address, request, "second");
+        assertThat(first.getInputStream().read()).isEqualTo(-1);
+        try (Socket second = listener.accept()) {
+          answerRequest(second);
+          assertThat(response.join().status()).isEqualTo(200);
+        }
+      }
+    }
+  }
+
+  private static void answerRequest(Socket socket) throws IOException {
+    socket.setSoTimeout(10_000);
+    var reader =
+        new BufferedReader(
+            new InputStreamReader(socket.getInputStream(), StandardCharsets.US_ASCII));
+    assertThat(reader.lines().takeWhile(line -> !line.isEmpty()).toList()).isNotEmpty();
+    String response = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n";
+    socket.getOutputStream().write(response.getBytes(StandardCharsets.US_ASCII));
   }
 
   @Test
