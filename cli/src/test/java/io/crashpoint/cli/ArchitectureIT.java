@@ -108,7 +108,7 @@ class ArchitectureIT {
         .and()
         .doNotHaveSimpleName("MembershipRequests")
         .and()
-        // It only carries the requests of that class to a client process, and repeats the last.
+        // It takes new voters only through a TargetNode, whose callers this rule covers.
         .doNotHaveSimpleName("ClientOperator")
         .should()
         .callMethodWhere(

@@ -90,6 +90,21 @@ public record RaftSettings(
         maxBacklogBytes);
   }
 
+  public RaftSettings withSegmentBytes(int segmentBytes) {
+    return new RaftSettings(
+        segmentBytes,
+        snapshotChunkBytes,
+        snapshotIntervalEntries,
+        retainedEntries,
+        maxBatchEntries,
+        pipelineDepth,
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        catchUpTimeoutMillis,
+        preVote,
+        maxBacklogBytes);
+  }
+
   public RaftSettings withSnapshotPolicy(long snapshotIntervalEntries, long retainedEntries) {
     return new RaftSettings(
         segmentBytes,

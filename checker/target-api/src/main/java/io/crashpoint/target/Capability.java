@@ -96,6 +96,12 @@ public enum Capability {
   PROGRESS_WITH_MAJORITY,
 
   /**
+   * Once faults have ended, a client of any voter is served, directly or through forwarding. Only
+   * the claim level {@code CLIENTS} checks this.
+   */
+  EVERY_VOTER_SERVES,
+
+  /**
    * Without faults, a leader stays in office, the snapshot interval takes effect, and a request for
    * a snapshot, a leadership transfer, a voter change or an online backup is carried out if it is
    * repeated, with no further write.
@@ -155,7 +161,7 @@ public enum Capability {
   /** Returns whether steps or checks use this at {@code level}. Most need log indexes. */
   public boolean isUsableAt(ClaimLevel level) {
     return switch (this) {
-      case CLIENT_VOTER_CHANGES -> level == ClaimLevel.CLIENTS;
+      case CLIENT_VOTER_CHANGES, EVERY_VOTER_SERVES -> level == ClaimLevel.CLIENTS;
       case REJOIN_AFTER_REMOVAL,
           LEADERSHIP_TRANSFER,
           CLEAN_STOP,

@@ -18,7 +18,8 @@ public record ServerSettings(
     long retainedEntries,
     long snapshotPaddingBytes,
     TraceEncoding traceEncoding,
-    long traceLimitBytes) {
+    long traceLimitBytes,
+    int segmentBytes) {
   public static final ServerSettings DEFAULTS = createSettings(new Fields());
 
   /** The defaults, which the keys in the file overwrite. */
@@ -31,6 +32,7 @@ public record ServerSettings(
     long snapshotPaddingBytes;
     TraceEncoding traceEncoding = TraceEncoding.BINARY;
     long traceLimitBytes = 1L << 30;
+    int segmentBytes = RaftSettings.DEFAULTS.segmentBytes();
   }
 
   public ServerSettings {
@@ -38,6 +40,26 @@ public record ServerSettings(
       throw new IllegalArgumentException(
           "snapshot_padding_bytes and trace_limit_bytes must not be negative");
     }
+  }
+
+  /** Creates settings with the default {@code segmentBytes}. */
+  public ServerSettings(
+      int heartbeatIntervalMillis,
+      int electionTimeoutMillis,
+      long snapshotIntervalEntries,
+      long retainedEntries,
+      long snapshotPaddingBytes,
+      TraceEncoding traceEncoding,
+      long traceLimitBytes) {
+    this(
+        heartbeatIntervalMillis,
+        electionTimeoutMillis,
+        snapshotIntervalEntries,
+        retainedEntries,
+        snapshotPaddingBytes,
+        traceEncoding,
+        traceLimitBytes,
+        RaftSettings.DEFAULTS.segmentBytes());
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -49,12 +71,14 @@ public record ServerSettings(
         fields.retainedEntries,
         fields.snapshotPaddingBytes,
         fields.traceEncoding,
-        fields.traceLimitBytes);
+        fields.traceLimitBytes,
+        fields.segmentBytes);
   }
 
   /** Throws {@link IllegalArgumentException} if the library refuses a value. */
   public RaftSettings createRaftSettings() {
     return RaftSettings.DEFAULTS
+        .withSegmentBytes(segmentBytes)
         .withTimeouts(heartbeatIntervalMillis, electionTimeoutMillis)
         .withSnapshotPolicy(snapshotIntervalEntries, retainedEntries);
   }

@@ -76,6 +76,8 @@ public enum Precondition {
   FINAL_READ(Rule.NO_PROGRESS, "a read after the last fault"),
   FINAL_CLIENT_READS(
       ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "a read of every written key after the last fault"),
+  SERVICE_BY_EVERY_VOTER(
+      ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "a client of each voter after the last fault"),
   BARE_MAJORITY(
       ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "each voter in a bare majority after the last fault"),
   FINAL_RECOVERY(ClaimLevel.CLIENTS, Rule.NO_PROGRESS, "a restarted node after the last fault"),

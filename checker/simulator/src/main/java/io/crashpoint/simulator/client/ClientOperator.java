@@ -29,10 +29,11 @@ public final class ClientOperator {
   }
 
   /**
-   * Asks {@code node} for {@code voters}. {@code completion} receives whether they are in force.
+   * Asks {@code node} for the voters of the last request. {@code completion} receives whether they
+   * are in force. A new request goes through {@link #createProxy}.
    */
-  public void changeVoters(ClusterNode node, long voters, Consumer<Boolean> completion) {
-    requestedVoters = voters;
+  public void sendVoterRequest(ClusterNode node, Consumer<Boolean> completion) {
+    long voters = requestedVoters;
     processes.submitOperatorCall(
         node,
         client -> {
@@ -98,7 +99,8 @@ public final class ClientOperator {
         long nowMicros = context.queue().getNowMicros();
         if (voters != requestedVoters || nowMicros >= nextRepeatMicros) {
           nextRepeatMicros = nowMicros + context.getElectionTimeouts(1);
-          ClientOperator.this.changeVoters(node, voters, changed -> nextRepeatMicros = 0);
+          requestedVoters = voters;
+          sendVoterRequest(node, changed -> nextRepeatMicros = 0);
         }
       }
 

@@ -8,11 +8,14 @@ import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
+import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Event.OperationResult;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -31,6 +34,12 @@ public final class ClientProcesses {
   /** The methods whose default in {@code TargetClient} throws, with its name as the message. */
   private static final Set<String> OPTIONAL_METHODS =
       Set.of("deleteKey", "compareAndExchange", "requestSnapshot");
+
+  /** Those that only a capability turns on. */
+  private static final Map<String, Capability> DECLARED_METHODS =
+      Map.of(
+          "changeVoters", Capability.CLIENT_VOTER_CHANGES,
+          "transferLeadership", Capability.LEADERSHIP_TRANSFER);
 
   private final RunContext context;
   private final ConsensusGroup group;
@@ -85,7 +94,7 @@ public final class ClientProcesses {
     submitRequest(node, requests.createRead(key), completion);
   }
 
-  /** Returns the keys with an acknowledged write. */
+  /** Returns the keys that the final reads cover, including those of failed writes. */
   public List<String> listWrittenKeys() {
     return requests.listWrittenKeys();
   }
@@ -106,6 +115,7 @@ public final class ClientProcesses {
       context.queue().scheduleAfter(0, () -> completion.accept(false));
       return;
     }
+    requests.recordStart(request);
     recordEvent(
         processIndex,
         new Event.OperationStarted(
@@ -176,13 +186,28 @@ public final class ClientProcesses {
     if (getPool(0, node).hasCapacity()) {
       getPool(0, node)
           .submitCall(
-              call,
+              client -> requireImplementation(call, client),
               reply -> {
                 if (reply.failure() != null) {
                   recordFailure(0, node, reply.failure());
                 }
                 completion.accept(reply);
               });
+    }
+  }
+
+  private static @Nullable String requireImplementation(
+      ClientPool.ClientCall call, TargetClient client) throws Exception {
+    try {
+      return call.callClient(client);
+    } catch (UnsupportedOperationException exception) {
+      String method = String.valueOf(exception.getMessage());
+      if (DECLARED_METHODS.containsKey(method)) {
+        throw new AssertionError(
+            "implement TargetClient.%s, or do not declare %s"
+                .formatted(method, DECLARED_METHODS.get(method)));
+      }
+      throw exception;
     }
   }
 

@@ -8,6 +8,7 @@ import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Event.OperationKind;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Draws the operations of client processes. A few shared keys expose stale reads and repeated
- * writes. Keys that are written once expose a lost write that a later one would hide.
+ * writes. Keys that are written once, and perhaps deleted, expose a lost write or delete that a
+ * later write would hide.
  */
 final class ClientRequests {
   private static final int SHARED_KEY_COUNT = 3;
@@ -52,6 +54,11 @@ final class ClientRequests {
   private final RandomStream random;
   private final long maxValueBytes;
   private final Set<String> writtenKeys = new LinkedHashSet<>();
+  private final Set<String> acknowledgedKeys = new HashSet<>();
+
+  /** The keys that were written once, and that no request has deleted. */
+  private final List<String> deletableKeys = new ArrayList<>();
+
   private final Map<String, @Nullable String> lastValues = new HashMap<>();
   private final Map<Long, String> namesByHash = new HashMap<>();
   private final Set<String> unsupportedMethods = new HashSet<>();
@@ -70,13 +77,17 @@ final class ClientRequests {
       return createWrite(random.nextLong(maxValueBytes + 1));
     }
     long callId = ++callCount;
+    boolean deleteSupported = !unsupportedMethods.contains("deleteKey");
+    if (random.drawPercent(DELETE_PERCENT) && deleteSupported && !deletableKeys.isEmpty()) {
+      String oldKey = deletableKeys.remove(random.nextInt(deletableKeys.size()));
+      return new Request(callId, OperationKind.WRITE, oldKey, null, null);
+    }
     if (random.drawPercent(COMPARE_AND_SET_PERCENT)
         && !unsupportedMethods.contains("compareAndExchange")) {
       return new Request(
           callId, OperationKind.COMPARE_AND_SET, key, lastValues.get(key), createValue(callId, 0));
     }
-    boolean delete =
-        random.drawPercent(DELETE_PERCENT) && !unsupportedMethods.contains("deleteKey");
+    boolean delete = random.drawPercent(DELETE_PERCENT) && deleteSupported;
     return new Request(
         callId, OperationKind.WRITE, key, null, delete ? null : createValue(callId, 0));
   }
@@ -116,15 +127,27 @@ final class ClientRequests {
     return Digests.hashCommand(value.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Records that a client starts {@code request}, whose call may never return. */
+  void recordStart(Request request) {
+    if (request.kind() != OperationKind.READ) {
+      writtenKeys.add(request.key());
+    }
+  }
+
   /** Records that {@code request} ended with {@code result}, and found {@code foundValue}. */
   void recordResult(Request request, Event.OperationResult result, @Nullable String foundValue) {
     boolean succeeded = result == Event.OperationResult.SUCCEEDED;
     boolean read = request.kind() == OperationKind.READ;
+    boolean shared = !request.key().startsWith("once");
     if (succeeded && !read) {
       writtenKeys.add(request.key());
+      if (acknowledgedKeys.add(request.key()) && !shared) {
+        deletableKeys.add(request.key());
+      }
+    } else if (succeeded && foundValue == null && !acknowledgedKeys.contains(request.key())) {
+      writtenKeys.remove(request.key());
     }
-    if ((succeeded || result == Event.OperationResult.MISMATCH)
-        && !request.key().startsWith("once")) {
+    if ((succeeded || result == Event.OperationResult.MISMATCH) && shared) {
       lastValues.put(request.key(), succeeded && !read ? request.value() : foundValue);
     }
   }
@@ -134,7 +157,7 @@ final class ClientRequests {
     unsupportedMethods.add(name);
   }
 
-  /** Returns the keys with an acknowledged write. */
+  /** Returns the keys with an acknowledged write, or with another that no read has missed. */
   List<String> listWrittenKeys() {
     return List.copyOf(writtenKeys);
   }

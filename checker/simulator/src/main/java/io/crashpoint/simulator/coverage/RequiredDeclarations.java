@@ -45,7 +45,7 @@ final class RequiredDeclarations {
       case APPLIED_CONFIGURATION -> profile.claimLevel() != ClaimLevel.LOG;
       case JOINT_EXIT -> profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
       case CLIENT_READ, FINAL_CLIENT_READS -> target.hasClients();
-      case BARE_MAJORITY -> profile.claimLevel() == ClaimLevel.CLIENTS;
+      case BARE_MAJORITY, SERVICE_BY_EVERY_VOTER -> profile.claimLevel() == ClaimLevel.CLIENTS;
       case WORKLOAD_REPLAY, WORKLOAD_INVARIANTS -> !workloads.isEmpty();
       case WORKLOAD_RESULT, WORKLOAD_QUERY, WORKLOAD_RETRY ->
           workloads.stream().anyMatch(ServiceWorkload.class::isInstance);
@@ -67,6 +67,7 @@ final class RequiredDeclarations {
         switch (precondition) {
           case READ_AFTER_REPLY -> listMissing(Capability.LINEARIZABLE_READS);
           case VOTE_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
+          case SERVICE_BY_EVERY_VOTER -> listMissing(Capability.EVERY_VOTER_SERVES);
           case FINAL_READ -> listMissing(Capability.LINEARIZABLE_READS);
           case QUORUM_AFTER_DISK_LOSS -> listMissing(Capability.LOST_DISK_RECOVERY);
           case ACCEPTED_SIZE ->

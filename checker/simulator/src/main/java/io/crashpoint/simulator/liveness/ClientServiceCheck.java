@@ -2,22 +2,27 @@ package io.crashpoint.simulator.liveness;
 
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.simulator.client.ClientOperator;
 import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.target.Capability;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 
 /**
  * The end of a run, as client processes see it: a write succeeds, and then a read of every written
- * key. Without applied indexes, a voter shows that it has caught up by serving in a bare majority.
- * The leader is isolated first, so that the reads also reach the state of its successors.
+ * key. The reads are repeated through each voter, which may answer from its own state. Without
+ * applied indexes, a voter shows that it has caught up by serving in a bare majority. The leader is
+ * isolated first, so that the reads also reach the state of its successors.
  */
 final class ClientServiceCheck {
   private static final int QUORUM_ATTEMPT_COUNT = 10;
@@ -30,7 +35,9 @@ final class ClientServiceCheck {
   private final ClientProcesses processes;
   private final LivenessCheck liveness;
   private final ProgressWait progress;
-  private long isolatedNodes;
+
+  /** The nodes that clients do not call. */
+  private long excludedNodes;
 
   ClientServiceCheck(
       RunContext context, ConsensusGroup group, ClientProcesses processes, LivenessCheck liveness) {
@@ -49,7 +56,7 @@ final class ClientServiceCheck {
         progress.judgeAttempt(() -> tryService(timeoutMicros), timeoutMicros), 0, NO_SERVICE);
   }
 
-  /** Requires the last requested voters, and a bare majority with each of them. */
+  /** Requires the last requested voters, calls each of them, and requires it in a bare majority. */
   void requireEveryVoter(long timeoutMicros) {
     WaitResult change = progress.judgeAttempt(() -> tryVoterChange(timeoutMicros), timeoutMicros);
     if (!requireProgress(change, 0, "the voter change did not complete")) {
@@ -57,18 +64,34 @@ final class ClientServiceCheck {
     }
     long requestedVoters = processes.getOperator().getRequestedVoters();
     long voters = requestedVoters == 0 ? group.getSavedVoters() : requestedVoters;
+    for (int voter : NodeSet.toArray(voters)) {
+      if (cluster.getNode(voter).wasStarted() && !callVoter(NodeSet.createSingleton(voter))) {
+        return;
+      }
+    }
     long unprovenVoters = voters;
     while (unprovenVoters != 0 && Long.bitCount(voters) > 2) {
       group.getValidator().recordPrecondition(Precondition.BARE_MAJORITY);
       long minority = selectMinority(voters, unprovenVoters);
-      WaitResult result =
-          progress.judgeAttempt(() -> tryMajority(minority), context.getLivenessBoundMicros());
+      WaitResult result = judgeAttempts(attemptMicros -> tryMajority(minority, attemptMicros));
       if (!requireProgress(
           result, unprovenVoters & ~minority, "a connected majority served no client")) {
         return;
       }
       unprovenVoters &= minority;
     }
+  }
+
+  /** Reads through {@code voter} alone; returns false if it breaks a promise to serve. */
+  private boolean callVoter(long voter) {
+    if (!cluster.hasCapability(Capability.EVERY_VOTER_SERVES)) {
+      tryWithout(~voter, () -> tryReads(context.getElectionTimeouts(1)));
+      return true;
+    }
+    group.getValidator().recordPrecondition(Precondition.SERVICE_BY_EVERY_VOTER);
+    WaitResult result =
+        judgeAttempts(attemptMicros -> tryWithout(~voter, () -> tryService(attemptMicros)));
+    return requireProgress(result, voter, "a voter served no client");
   }
 
   /** Prefers the leader and then the proven voters, and never holds all unproven ones. */
@@ -87,20 +110,21 @@ final class ClientServiceCheck {
     return minority;
   }
 
+  private WaitResult judgeAttempts(LongPredicate attempt) {
+    return progress.judgeAttempt(() -> repeatAttempt(attempt), context.getLivenessBoundMicros());
+  }
+
   /**
-   * A voter may need the minority to catch up, and a delayed request may have changed the voters
-   * again. So the minority returns between the attempts, and the change is repeated.
+   * Calls {@code attempt} with its timeout until it succeeds. A voter may need all others to catch
+   * up, and a delayed request may have changed the voters again. So time passes between the
+   * attempts, and the change is repeated.
    */
-  private boolean tryMajority(long minority) {
+  private boolean repeatAttempt(LongPredicate attempt) {
     long timeoutMicros = context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
     long backlogMicros = progress.getBounds().getBacklogMicros();
-    for (int attempt = 0; attempt < QUORUM_ATTEMPT_COUNT; attempt++) {
+    for (int count = 0; count < QUORUM_ATTEMPT_COUNT; count++) {
       progress.waitForUnblockedNodes();
-      isolatedNodes = minority;
-      cluster.getNetwork().isolateNodes(minority);
-      boolean served = tryService(timeoutMicros + backlogMicros);
-      cluster.getNetwork().healNodes(minority);
-      isolatedNodes = 0;
+      boolean served = attempt.test(timeoutMicros + backlogMicros);
       if (served || context.queue().isHalted()) {
         return served;
       }
@@ -110,11 +134,26 @@ final class ClientServiceCheck {
     return false;
   }
 
+  private boolean tryMajority(long minority, long timeoutMicros) {
+    cluster.getNetwork().isolateNodes(minority);
+    boolean served = tryWithout(minority, () -> tryService(timeoutMicros));
+    cluster.getNetwork().healNodes(minority);
+    return served;
+  }
+
+  private boolean tryWithout(long nodes, BooleanSupplier attempt) {
+    excludedNodes = nodes;
+    boolean served = attempt.getAsBoolean();
+    excludedNodes = 0;
+    return served;
+  }
+
   private boolean tryService(long timeoutMicros) {
-    if (!tryCalls(
-        List.of((node, completion) -> processes.writeNewKey(node, 0, completion)), timeoutMicros)) {
-      return false;
-    }
+    Call write = (node, completion) -> processes.writeNewKey(node, 0, completion);
+    return tryCalls(List.of(write), timeoutMicros) && tryReads(timeoutMicros);
+  }
+
+  private boolean tryReads(long timeoutMicros) {
     return tryCalls(
         processes.listWrittenKeys().stream()
             .<Call>map(key -> (node, completion) -> processes.readKey(node, key, completion))
@@ -123,10 +162,9 @@ final class ClientServiceCheck {
   }
 
   private boolean tryVoterChange(long timeoutMicros) {
-    long voters = processes.getOperator().getRequestedVoters();
-    Call change =
-        (node, completion) -> processes.getOperator().changeVoters(node, voters, completion);
-    return voters == 0 || tryCalls(List.of(change), timeoutMicros);
+    ClientOperator operator = processes.getOperator();
+    return operator.getRequestedVoters() == 0
+        || tryCalls(List.of(operator::sendVoterRequest), timeoutMicros);
   }
 
   /** Returns whether all {@code calls} succeed. The timeout starts again with each success. */
@@ -193,7 +231,7 @@ final class ClientServiceCheck {
     }
 
     private ClusterNode selectNode() {
-      while (!cluster.getNode(nodeId).wasStarted() || NodeSet.contains(isolatedNodes, nodeId)) {
+      while (!cluster.getNode(nodeId).wasStarted() || NodeSet.contains(excludedNodes, nodeId)) {
         nodeId = (nodeId + 1) % cluster.getNodes().size();
       }
       return cluster.getNode(nodeId);

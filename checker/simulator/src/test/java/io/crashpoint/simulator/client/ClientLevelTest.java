@@ -20,11 +20,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClientLevelTest {
   private static final List<Class<?>> CLASSES = List.of(FakeServer.class, FakeServer.Client.class);
   private static final LoadedTarget TARGET =
       FakeRuns.loadAdapter(CLASSES, "threads=simulated\nsockets=simulated", List.of());
+  private static final LoadedTarget PROMISING_TARGET =
+      FakeRuns.loadAdapter(
+          List.of(FakeServer.Promising.class, FakeServer.class, FakeServer.Client.class),
+          "threads=simulated\nsockets=simulated",
+          List.of());
   private static final String POWER_LOSS =
       "[{write: 20}, {crash: {nodes: A, kind: power-loss, loss: all}}, {restart: A}]";
 
@@ -42,6 +49,69 @@ class ClientLevelTest {
     RunOutcome outcome = runScript(1, "no-sync", POWER_LOSS, RunListener.NONE);
 
     assertThat(outcome.violation().cause()).isEqualTo("write-missing-after-power-loss");
+  }
+
+  @Test
+  void finalReadsFindARefusedWriteOfANewKey() {
+    String steps = "[{write: 40}]\ntraffic: {value_bytes: 200}";
+
+    assertThat(runScript(1, "size-limit", steps, RunListener.NONE).verdict())
+        .isEqualTo(Verdict.PASS);
+    assertThat(runScript(1, "size-limit-after-write", steps, RunListener.NONE).violation().cause())
+        .isEqualTo("refused-write-visible");
+  }
+
+  @Test
+  void deletesKeysThatNoLaterWriteReplaces() {
+    String steps = "[{write: 300}]";
+
+    assertThat(runScript(1, "none", steps, RunListener.NONE).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(runScript(1, "ignores-old-deletes", steps, RunListener.NONE).violation().cause())
+        .isEqualTo("completed-write-missing");
+  }
+
+  @Test
+  void finalReadsReachEveryVoter() {
+    assertThat(runScript(3, "voter-is-stale", "[{wait: 1s}]", RunListener.NONE).violation().cause())
+        .isEqualTo("completed-write-missing");
+  }
+
+  /** No majority of this server works without A, so the next check is the one that must fail. */
+  @Test
+  void voterMayRefuseClientsUnlessTheTargetPromisesOtherwise() {
+    String steps = "[{write: 3}]";
+
+    assertThat(runScript(3, "voter-refuses", steps, RunListener.NONE).violation().message())
+        .contains("a connected majority served no client");
+    assertThat(
+            runScript(PROMISING_TARGET, 3, "none", steps, RunListener.NONE).violation().message())
+        .contains("a connected majority served no client");
+    assertThat(
+            runScript(PROMISING_TARGET, 3, "voter-refuses", steps, RunListener.NONE)
+                .violation()
+                .message())
+        .contains("a voter served no client", "RefusedException: refused through C");
+  }
+
+  @Test
+  void cleanStopUnderTrafficKeepsWrites() {
+    String steps = "[{write: 10}, {burst: {count: 5, nodes: A}}, {stop: A}, {restart: A}]";
+
+    RunOutcome outcome = runScript(PROMISING_TARGET, 1, "none", steps, RunListener.NONE);
+
+    assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'{transfer: B}', TargetClient.transferLeadership",
+    "'{change_voters: {to: [A, B, D]}}', TargetClient.changeVoters"
+  })
+  void declaredCallThatTheClientLacksIsAnErrorOfTheAdapter(String step, String method) {
+    String steps = "[{write: 3}, " + step + "]";
+
+    assertThatThrownBy(() -> runScript(PROMISING_TARGET, 3, "none", steps, RunListener.NONE))
+        .hasMessageContaining("implement " + method);
   }
 
   @Test
@@ -130,6 +200,11 @@ class ClientLevelTest {
 
   private static RunOutcome runScript(
       int voterCount, String bug, String steps, RunListener listener) {
+    return runScript(TARGET, voterCount, bug, steps, listener);
+  }
+
+  private static RunOutcome runScript(
+      LoadedTarget target, int voterCount, String bug, String steps, RunListener listener) {
     String yaml =
         """
         cluster: {voters: %s, spares: 1}
@@ -139,8 +214,8 @@ class ClientLevelTest {
         """
             .formatted(voterCount, bug, steps);
     ScenarioFactory factory =
-        new ScenarioFactory(ConfigReader.parse("test.yaml", yaml), TARGET.getTarget(), "0");
+        new ScenarioFactory(ConfigReader.parse("test.yaml", yaml), target.getTarget(), "0");
     return Simulation.runScenario(
-        TARGET, factory.createScenario(Schedule.createFresh(0, 1)), listener);
+        target, factory.createScenario(Schedule.createFresh(0, 1)), listener);
   }
 }

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.fake;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.ProcessEnvironment;
+import io.crashpoint.target.client.RefusedException;
 import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.target.server.ServerTarget;
 import io.crashpoint.trace.Configuration;
@@ -23,8 +24,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A key-value server whose node A holds all data. Other nodes forward their requests to it. */
-public final class FakeServer implements ServerTarget {
+public class FakeServer implements ServerTarget {
   private static final int PORT = 7000;
+  private static final int MAX_REQUEST_LENGTH = 40;
+  private static final String REFUSAL = "!";
   private static final Map<String, String> FIRST_ADDRESSES = new TreeMap<>();
 
   @Override
@@ -60,14 +63,14 @@ public final class FakeServer implements ServerTarget {
     listener.bind(new InetSocketAddress(PORT));
     new Thread(
             () -> {
-              while (true) {
+              while (!listener.isClosed()) {
                 try (Socket socket = listener.accept()) {
                   socket.setSoTimeout(100);
                   String request = new DataInputStream(socket.getInputStream()).readUTF();
                   String response =
                       environment.getNodeId() == 0
                           ? applyRequest(log, request, bug)
-                          : sendRequest(ProcessEnvironment.getHostName(0), request);
+                          : forwardRequest(request, environment.getNodeId() == 2 ? bug : "none");
                   new DataOutputStream(socket.getOutputStream()).writeUTF(response);
                 } catch (IOException exception) {
                   environment.writeLog(exception + "\n");
@@ -78,15 +81,31 @@ public final class FakeServer implements ServerTarget {
     return listener;
   }
 
+  private static String forwardRequest(String request, String bug) throws IOException {
+    if (bug.equals("voter-refuses")) {
+      return REFUSAL;
+    }
+    boolean stale =
+        bug.equals("voter-is-stale") && request.startsWith("once") && !request.endsWith(";");
+    return stale ? "" : sendRequest(ProcessEnvironment.getHostName(0), request);
+  }
+
   /** A request is a key to read, or "KEY VALUE;". A crash may leave a part of a record. */
   private static String applyRequest(Path log, String request, String bug) throws IOException {
+    boolean oversized = bug.contains("size-limit") && request.length() > MAX_REQUEST_LENGTH;
+    if (oversized && bug.equals("size-limit")) {
+      return REFUSAL;
+    }
+    if (bug.equals("ignores-old-deletes") && request.matches("once\\S* ;")) {
+      return "";
+    }
     if (request.endsWith(";")) {
       Files.writeString(
           log,
           "\n" + request,
           StandardOpenOption.APPEND,
           bug.equals("no-sync") ? StandardOpenOption.WRITE : StandardOpenOption.SYNC);
-      return "";
+      return oversized ? REFUSAL : "";
     }
     if (bug.equals("no-reads")) {
       throw new IOException("reads are off");
@@ -114,17 +133,43 @@ public final class FakeServer implements ServerTarget {
     return new Client(cached ? FIRST_ADDRESSES.get(host) : host);
   }
 
+  /** The same server with more capabilities. Its client implements no operator's call. */
+  public static final class Promising extends FakeServer {
+    @Override
+    public Set<Capability> getCapabilities() {
+      return Set.of(
+          Capability.SINGLE_VOTER,
+          Capability.EVERY_VOTER_SERVES,
+          Capability.CLEAN_STOP,
+          Capability.LEADERSHIP_TRANSFER,
+          Capability.CLIENT_VOTER_CHANGES);
+    }
+  }
+
   /** Opens a connection for each call. */
   public record Client(String host) implements TargetClient {
     @Override
-    public String readKey(String key) throws IOException {
-      String value = sendRequest(host, key);
+    public String readKey(String key) throws IOException, RefusedException {
+      String value = callServer(key);
       return value.isEmpty() ? null : value;
     }
 
     @Override
-    public void writeKey(String key, String value) throws IOException {
-      sendRequest(host, key + " " + value + ";");
+    public void writeKey(String key, String value) throws IOException, RefusedException {
+      callServer(key + " " + value + ";");
+    }
+
+    @Override
+    public void deleteKey(String key) throws IOException, RefusedException {
+      writeKey(key, "");
+    }
+
+    private String callServer(String request) throws IOException, RefusedException {
+      String response = sendRequest(host, request);
+      if (response.equals(REFUSAL)) {
+        throw new RefusedException("refused");
+      }
+      return response;
     }
   }
 }

@@ -34,6 +34,7 @@ public final class RaftServerTarget implements ServerTarget {
   public Set<Capability> getCapabilities() {
     return Set.of(
         Capability.CLIENT_VOTER_CHANGES,
+        Capability.EVERY_VOTER_SERVES,
         Capability.REJOIN_AFTER_REMOVAL,
         Capability.SINGLE_VOTER,
         Capability.IO_ERROR_HANDLING,
@@ -53,6 +54,7 @@ public final class RaftServerTarget implements ServerTarget {
     return new TreeMap<>(
         Map.of(
             "retained_entries", List.of("0", "8", "2048"),
+            "segment_bytes", List.of("4096", "512", "8388608"),
             "snapshot_padding_bytes", List.of("0", "200000")));
   }
 
@@ -99,7 +101,8 @@ public final class RaftServerTarget implements ServerTarget {
             settings.getLibraryInteger("retained_entries", 0),
             settings.getLibraryInteger("snapshot_padding_bytes", 0),
             ServerSettings.DEFAULTS.traceEncoding(),
-            /* traceLimitBytes= */ 0));
+            /* traceLimitBytes= */ 0,
+            settings.getLibraryInteger("segment_bytes", 1)));
   }
 
   /** Waits for the status, as a readiness probe would. The server has no clean stop. */
