@@ -1,0 +1,24 @@
+# A blind score for workloads
+
+An independent model tester wrote 18 bugs from public reports and seven correct designs, from the manual, the public API and the examples alone.
+They are in `benchmarks/workload-bugs/`, where `variants.tsv` credits each report. The tester read excerpts of the reports, and restated each cause
+in a small state with eight keys. That is easier than the original, and the choice of reports is no random sample.
+
+## The blind score
+
+`benchmarks/workload-bugs/run DIRECTORY` on `raft` at 9e7c42e4, with seed 1, once, on shared cores. CPU seconds include the JVM's start and the shrinking.
+
+| Part | Found | CPU seconds |
+|---|---|---|
+| RocksDB | 5 of 6 | 7 to 9 |
+| Durable states | 6 of 6 | 6 to 12 |
+| Services | 6 of 6 | 6, 7, 7, 16, 18, 86 |
+
+The miss is `rocks-absolute-consistency`: every run was an `error`, because the emulation refused that recovery mode.
+The three slowest bugs change only the results of queries.
+
+| Correct design | Result |
+|---|---|
+| `rocks-wal`, `rocks-ingest` | No finding in 1,044 and 1,085 runs |
+| `durable-journal`, `durable-segments` | No finding in 1,882 and 1,858 runs |
+| `service-stores` | **A false alarm in the second run** |
