@@ -22,3 +22,4 @@ The three slowest bugs change only the results of queries.
 | `rocks-wal`, `rocks-ingest` | No finding in 1,044 and 1,085 runs |
 | `durable-journal`, `durable-segments` | No finding in 1,882 and 1,858 runs |
 | `service-stores` | **A false alarm in the second run** |
+| `service-sessions`, `service-at-least-once` | No finding in 3,222 and 3,373 runs |

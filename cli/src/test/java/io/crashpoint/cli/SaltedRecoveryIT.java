@@ -38,6 +38,16 @@ class SaltedRecoveryIT {
     }
   }
 
+  /** The recovery throws nothing, but its state has an index that no command had. */
+  @Test
+  void reportsWorkloadStateThatIsWrongOnlyInNewProcess() throws IOException {
+    try (Build build = loadWorkload("Kind.A.hashCode()", "openedIndex = 1000")) {
+      assertThat(runScenario(build, false).violation()).isNull();
+      assertThat(runScenario(build, true).violation().message())
+          .contains("other identity hash codes", "the applied index is 1000");
+    }
+  }
+
   @Test
   void passesValueThatIsOnlyLookedUpByHash() throws IOException {
     try (Build build = loadWorkload("Kind.TAGS.get(List.of(Kind.A))")) {

@@ -124,6 +124,37 @@ class ServiceWorkloadIT {
     assertPass(outcome);
   }
 
+  /** B never leads, so no client's query reaches it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsQueryCacheOfFollowerUnlessRestoreClearsIt(boolean isCleared) throws IOException {
+    String restore = "long index, InputStream input) throws IOException {";
+    Edit[] edits = {
+      FIX,
+      new Edit(
+          "private long appliedIndex;",
+          "long appliedIndex; Map<Long, byte[]> cache = new TreeMap<>();"),
+      new Edit(
+          QUERY,
+          "return cache.computeIfAbsent(Long.valueOf(new String(query)), this::formatCount);"),
+      new Edit(
+          "return formatCount(clientId);",
+          "cache.replace(clientId, formatCount(clientId)); return formatCount(clientId);"),
+      new Edit(restore, restore + (isCleared ? "cache.clear();" : ""))
+    };
+    String cycle =
+        "{write: 40}, {catch_up: B}, {isolate: B}, {write: 60}, {snapshot: [A, C]}, {wait: 1s}, {heal: B}, {catch_up: B}, ";
+
+    RunOutcome outcome = runSteps("raft", "{elect: A}, " + cycle + "{write: 1}", edits);
+
+    if (isCleared) {
+      assertPass(outcome);
+      assertThat(outcome.statistics().getInstallCount()).isPositive();
+    } else {
+      assertViolation(outcome, Rule.WRONG_WORKLOAD_RESULT, "the query");
+    }
+  }
+
   @Test
   void reportsInvariantOfState() throws IOException {
     Edit edit = new Edit("countReservedItems() + amount > CAPACITY", "amount > CAPACITY");

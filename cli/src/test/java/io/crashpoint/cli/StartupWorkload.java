@@ -33,9 +33,11 @@ final class StartupWorkload {
             import java.util.concurrent.*;
             public final class TestWorkload implements Workload, WorkloadState {
               %s
-              long appliedIndex;
+              static long openedIndex;
+              long appliedIndex = openedIndex;
               public byte[] createCommand(java.util.random.RandomGenerator random, int size) { return new byte[1]; }
               public WorkloadState openState(Path directory) {
+                openedIndex = 0;
                 try { runStartup(Files.createDirectories(directory)); }
                 catch (Exception exception) { throw new IllegalStateException(exception); }
                 return new TestWorkload();

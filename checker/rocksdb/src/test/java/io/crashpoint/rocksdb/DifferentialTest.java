@@ -34,6 +34,11 @@ class DifferentialTest {
   }
 
   @Test
+  void aDamagedWalOpensAlikeInEachRecoveryMode() throws Throwable {
+    Engine.assertSameResults(directory, "DurabilityProgram", "damageWal");
+  }
+
+  @Test
   void aPartlyDestroyedDatabaseOpensAlike() throws Throwable {
     Engine.assertSameResults(directory, "DurabilityProgram", "destroyPartly");
   }

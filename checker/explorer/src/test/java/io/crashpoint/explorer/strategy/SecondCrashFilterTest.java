@@ -20,6 +20,7 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.IsolatedNode;
@@ -119,6 +120,32 @@ class SecondCrashFilterTest {
     assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "first"), KILL)).isTrue();
     assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "second"), KILL)).isFalse();
     assertThat(filter.addSecondCrash(replaceDisk(lastIndex - 1, "third"), KILL)).isTrue();
+  }
+
+  @Test
+  void crashesOfOneDiskDifferIfTheWorkloadHasFlushedBetweenThem() {
+    runScenario(point -> {});
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
+
+    assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isTrue();
+    assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isFalse();
+    assertThat(filter.addSecondCrash(replaceFlushedIndex(3), KILL)).isTrue();
+  }
+
+  private CapturedCrashPoint replaceFlushedIndex(long flushedIndex) {
+    CapturedCrashPoint point = points.get(0);
+    return new CapturedCrashPoint(
+        point.address(),
+        point.stepIndex(),
+        point.chosenFaultCount(),
+        point.disk(),
+        point.roles(),
+        point.validator(),
+        point.obligation(),
+        new WorkloadObligation(null, 1, flushedIndex),
+        point.storageSiteIndex(),
+        point.nextSetup(),
+        point.time());
   }
 
   @Test

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The content of an options object. Names are keys of {@link OptionCatalog#toKey}. */
 final class OptionValues {
+  /** The value of {@code WALRecoveryMode.AbsoluteConsistency}. */
+  private static final long ABSOLUTE_CONSISTENCY = 1;
+
   private final String kind;
   private final Map<String, Object> valuesByKey = new HashMap<>();
 
@@ -85,6 +88,7 @@ final class OptionValues {
         isEnabled("manualwalflush"),
         isEnabled("avoidflushduringrecovery"),
         isEnabled("avoidflushduringshutdown"),
+        getLong("walrecoverymode") == ABSOLUTE_CONSISTENCY,
         findValue("filechecksumgenfactory") != null);
   }
 

@@ -10,6 +10,7 @@ public record DatabaseOptions(
     boolean manualWalFlush,
     boolean avoidFlushDuringRecovery,
     boolean avoidFlushDuringShutdown,
+    boolean absoluteConsistency,
     boolean fileChecksums) {
   /** The way in which a database is opened. */
   public enum Access {

@@ -140,6 +140,9 @@ final class DatabaseRecovery {
         }
       }
     }
+    if (options.absoluteConsistency() && !content.isComplete() && !content.hasZeroHeader()) {
+      throw new StatusException(StatusException.Code.CORRUPTION, name + " has a damaged record");
+    }
     if (!replayStopped && !content.isComplete()) {
       replayStopped = true;
       damagedWalNumber = number;

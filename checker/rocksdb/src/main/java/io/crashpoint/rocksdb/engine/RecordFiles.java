@@ -30,6 +30,11 @@ public final class RecordFiles {
       return !remainder.hasRemaining();
     }
 
+    /** Returns whether the remainder starts like preallocated space, which RocksDB skips. */
+    boolean hasZeroHeader() {
+      return remainder.remaining() >= HEADER_BYTES && remainder.getLong(0) == 0;
+    }
+
     /** Returns whether a valid record follows the invalid one. */
     boolean hasLaterRecord() {
       return IntStream.range(1, remainder.limit())

@@ -215,6 +215,7 @@ class DatabaseFaultTest {
             false,
             false,
             avoidFlushDuringShutdown,
+            false,
             false);
     return new Database(host, disk.getRoot().resolve("database"), options, FAMILIES);
   }

@@ -1,8 +1,10 @@
 package io.crashpoint.rocksdb.program;
 
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -10,6 +12,7 @@ import org.rocksdb.Checkpoint;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
 
 /** Sequences of calls, and what survives a crash after them. */
@@ -174,6 +177,32 @@ public final class DurabilityProgram {
         }
       }
       results.add(testCase.name + ": " + TestDatabase.readContent(image, 2));
+    }
+    return results;
+  }
+
+  /** Opens a WAL whose last record is cut, complete, or followed by zeros. */
+  public static List<String> damageWal(Path root) throws Exception {
+    List<String> results = new ArrayList<>();
+    try (TestDatabase store =
+        new TestDatabase(root.resolve("intact"), TestDatabase.createOptions(), 2)) {
+      PUT_A.run(store);
+      PUT_B.run(store);
+    }
+    for (WALRecoveryMode mode :
+        List.of(WALRecoveryMode.PointInTimeRecovery, WALRecoveryMode.AbsoluteConsistency)) {
+      for (int addedBytes : new int[] {-1, 0, 3, 64}) {
+        Path image = root.resolve("damaged" + results.size());
+        TestDatabase.copyImage(root.resolve("intact"), image, false);
+        try (DirectoryStream<Path> wals = Files.newDirectoryStream(image, "*.log")) {
+          for (Path wal : wals) {
+            byte[] bytes = Files.readAllBytes(wal);
+            Files.write(wal, Arrays.copyOf(bytes, bytes.length + addedBytes));
+          }
+        }
+        DBOptions options = TestDatabase.createOptions().setWalRecoveryMode(mode);
+        results.add(mode + " " + addedBytes + ": " + TestDatabase.readContent(image, options, 2));
+      }
     }
     return results;
   }

@@ -113,7 +113,11 @@ final class TestDatabase implements AutoCloseable {
 
   /** Returns the content, or the status code of the failed open. */
   static String readContent(Path directory, int familyCount) {
-    try (TestDatabase store = new TestDatabase(directory, createOptions(), familyCount)) {
+    return readContent(directory, createOptions(), familyCount);
+  }
+
+  static String readContent(Path directory, DBOptions options, int familyCount) {
+    try (TestDatabase store = new TestDatabase(directory, options, familyCount)) {
       return store.formatContent(new ReadOptions());
     } catch (RocksDBException exception) {
       return exception.getStatus().getCode().toString();

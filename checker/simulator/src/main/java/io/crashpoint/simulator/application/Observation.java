@@ -48,6 +48,10 @@ public sealed interface Observation {
   /** The state at {@code appliedIndex} has answered the query of the call {@code callId}. */
   record QueryAnswered(long callId, long appliedIndex, Bytes result) implements Observation {}
 
+  /** The state at {@code appliedIndex} has executed one of its {@link RepeatedQueries}. */
+  record QueryRepeated(Bytes query, long appliedIndex, Bytes result, boolean followsRestore)
+      implements Observation {}
+
   /** The state's check of its invariants threw {@code error}. */
   record InvariantViolated(AssertionError error) implements Observation {}
 

@@ -56,11 +56,7 @@ public final class ReplayHistory {
     }
     Bytes result = state.result();
     Bytes expected = findResult(state.expectedIndex());
-    // A command's result may depend on a store that is ahead. No client waits for that result.
-    return result == null
-            || expected == null
-            || result.equals(expected)
-            || state.getHighestIndex() > state.expectedIndex()
+    return result == null || expected == null || result.equals(expected)
         ? null
         : WorkloadProblem.createWrongResult(
             describeResults("the command", state.expectedIndex(), result, expected),

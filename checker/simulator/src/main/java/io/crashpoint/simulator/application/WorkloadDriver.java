@@ -40,6 +40,7 @@ public final class WorkloadDriver implements AttachedState {
   private final Consumer<Observation> observer;
   private final Consumer<Throwable> failureHandler;
   private final LongSupplier diskId;
+  private final RepeatedQueries repeatedQueries = new RepeatedQueries();
 
   /** Null before the state is open, and after it has failed. */
   private @Nullable WorkloadState state;
@@ -101,7 +102,8 @@ public final class WorkloadDriver implements AttachedState {
           } else {
             current.applyCommand(index, command.clone());
           }
-          observeState(Operation.APPLY, index, result, current);
+          // A store that already included the command cannot repeat its result.
+          observeState(Operation.APPLY, index, storeAhead ? null : result, current);
         });
   }
 
@@ -119,6 +121,11 @@ public final class WorkloadDriver implements AttachedState {
             observeSituations(current);
           }
         });
+  }
+
+  /** Executes {@code query} after a later apply or restore that has {@code minimumIndex}. */
+  public void repeatQuery(Bytes query, long minimumIndex) {
+    repeatedQueries.addQuery(query, minimumIndex);
   }
 
   @Override
@@ -234,8 +241,19 @@ public final class WorkloadDriver implements AttachedState {
       } catch (AssertionError error) {
         observer.accept(new Observation.InvariantViolated(error));
       }
+      if (current instanceof ServiceState service) {
+        executeRepeatedQueries(service, index, operation == Operation.RESTORE);
+      }
     }
     observeSituations(current);
+  }
+
+  private void executeRepeatedQueries(ServiceState service, long index, boolean isRestored)
+      throws IOException {
+    for (Bytes query : repeatedQueries.takeDueQueries(index, isRestored)) {
+      Bytes result = new Bytes(service.executeQuery(query.toArray()));
+      observer.accept(new Observation.QueryRepeated(query, index, result, isRestored));
+    }
   }
 
   private void observeSituations(WorkloadState current) {

@@ -2,6 +2,7 @@ package io.crashpoint.simulator.node;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.simulator.application.Bytes;
 import io.crashpoint.simulator.application.Observation;
 import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.run.RunContext;
@@ -89,6 +90,11 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
   /** Calls the workload's state on the protocol executor, unless the incarnation ends first. */
   public void submitWorkloadCall(Consumer<WorkloadDriver> call) {
     process.submitTask(() -> call.accept(workloadDriver));
+  }
+
+  /** See {@link WorkloadDriver#repeatQuery}. It needs no task. */
+  public void repeatQuery(Bytes query, long minimumIndex) {
+    workloadDriver.repeatQuery(query, minimumIndex);
   }
 
   /** Closes the workload's state after the library has stopped. Must be called in a task. */

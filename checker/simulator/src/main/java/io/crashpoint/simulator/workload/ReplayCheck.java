@@ -5,6 +5,7 @@ import io.crashpoint.simulator.application.Bytes;
 import io.crashpoint.simulator.application.Observation;
 import io.crashpoint.simulator.application.Observation.CommandGiven;
 import io.crashpoint.simulator.application.Observation.QueryAnswered;
+import io.crashpoint.simulator.application.Observation.QueryRepeated;
 import io.crashpoint.simulator.application.Observation.StateReached;
 import io.crashpoint.simulator.application.ReplayHistory;
 import io.crashpoint.simulator.application.WorkloadObligation;
@@ -107,7 +108,9 @@ public final class ReplayCheck implements WorkloadMonitor {
       if (check.observation() instanceof CommandGiven given) {
         replayCommand(check.node(), given);
       } else if (isEnabled() && check.observation() instanceof QueryAnswered answer) {
-        checkQuery(check.node(), answer);
+        checkAnswer(check.node(), answer);
+      } else if (isEnabled() && check.observation() instanceof QueryRepeated repeated) {
+        checkRepeatedQuery(check.node(), repeated);
       } else if (isEnabled()) {
         checkObservation(check);
       }
@@ -146,27 +149,39 @@ public final class ReplayCheck implements WorkloadMonitor {
     }
   }
 
-  private void checkQuery(ClusterNode node, QueryAnswered answer) {
+  private void checkAnswer(ClusterNode node, QueryAnswered answer) {
     Bytes query = Objects.requireNonNull(clients).findQuery(answer.callId());
-    if (query == null) {
-      return;
+    if (query != null && checkQueryResult(node, query, answer.appliedIndex(), answer.result())) {
+      clients.deliverQueryResult(node, answer);
+      group.getCluster().getNodes().stream()
+          .map(group::findReplica)
+          .filter(Objects::nonNull)
+          .forEach(replica -> replica.repeatQuery(query, answer.appliedIndex()));
     }
+  }
+
+  /** A comparison at an earlier index may replay all commands, so only a restore gets one. */
+  private void checkRepeatedQuery(ClusterNode node, QueryRepeated repeated) {
+    if (repeated.followsRestore() || repeated.appliedIndex() >= reference.getGivenIndex()) {
+      checkQueryResult(node, repeated.query(), repeated.appliedIndex(), repeated.result());
+    }
+  }
+
+  /** Returns whether the reference gives {@code result} at {@code index}, or else reports it. */
+  private boolean checkQueryResult(ClusterNode node, Bytes query, long index, Bytes result) {
     recordPrecondition(Precondition.WORKLOAD_QUERY);
-    ReferenceInstance instance = getReferenceAt(answer.appliedIndex());
+    ReferenceInstance instance = getReferenceAt(index);
     Bytes expected = instance.executeQuery(query);
     if (expected == null) {
       reportUnfinishedReplay(node, instance, "after query");
-    } else if (expected.equals(answer.result())) {
-      clients.deliverQueryResult(node, answer);
-    } else {
-      String subject = "the query " + query;
+    } else if (!expected.equals(result)) {
       reportProblem(
           node,
           WorkloadProblem.createWrongResult(
-              ReplayHistory.describeResults(
-                  subject, answer.appliedIndex(), answer.result(), expected),
+              ReplayHistory.describeResults("the query " + query, index, result, expected),
               "result of a query"));
     }
+    return result.equals(expected);
   }
 
   /** A node may answer before it has applied what another has, if no reply has revealed that. */

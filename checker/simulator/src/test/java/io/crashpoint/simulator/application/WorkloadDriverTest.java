@@ -10,6 +10,8 @@ import io.crashpoint.target.SnapshotSource;
 import io.crashpoint.target.workload.CapturedState;
 import io.crashpoint.target.workload.CheckpointState;
 import io.crashpoint.target.workload.DurableState;
+import io.crashpoint.target.workload.ServiceState;
+import io.crashpoint.target.workload.StoreDigest;
 import io.crashpoint.target.workload.Workload;
 import io.crashpoint.target.workload.WorkloadState;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -124,6 +127,41 @@ class WorkloadDriverTest {
         .filteredOn(Observation.RestoreStarted.class::isInstance)
         .singleElement()
         .matches(restore -> (obligation.findProblem(restore) != null) == isViolation);
+  }
+
+  /** An untracked disk is not the flushed one, although neither has an id. */
+  @Test
+  void restoreOnUntrackedDiskIsNoViolation() {
+    Observation restore = new Observation.RestoreStarted(5, 0, WorkloadObligation.NO_DISK_ID);
+
+    assertThat(WorkloadObligation.NONE.findProblem(restore)).isNull();
+  }
+
+  /** The store has the commands through index 4, so it cannot repeat their results. */
+  @Test
+  void resultIsIgnoredIfAStoreAlreadyIncludedTheCommand() throws IOException {
+    class ShardedSum extends Sum implements ServiceState {
+      @Override
+      public byte[] executeCommand(long index, byte[] command) throws IOException {
+        super.applyCommand(index, command);
+        return command;
+      }
+
+      @Override
+      public Map<String, StoreDigest> computeStoreDigests() {
+        return Map.of("shard", new StoreDigest(Math.max(4, getAppliedIndex()), 0));
+      }
+    }
+    WorkloadDriver driver = createDriver(new ShardedSum(), 0);
+    observations.clear();
+
+    List.of(3, 4, 5).forEach(index -> driver.applyCommand(index, index, new byte[] {1}));
+
+    assertThat(observations)
+        .filteredOn(
+            seen -> seen instanceof Observation.StateReached state && state.result() != null)
+        .extracting("expectedIndex")
+        .containsExactly(5L);
   }
 
   /** A prefix that does not exceed the previous snapshot is replaced by a whole flush. */

@@ -28,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -55,23 +56,47 @@ class ExcuseTest {
   /** The store keeps the error until its next write, and the library only logs it. */
   @Test
   void errorThatIsCaughtAgainExcusesAStopInOtherWords() {
-    Function<IOException, RuntimeException> createFailure =
-        error -> {
-          MonitorCalls.shouldSkipHandler(new Exception("background error", error));
-          return new IllegalStateException("cannot append");
-        };
+    assertExcused(runStopAfterCatch(error -> error, 0));
+  }
 
-    assertExcused(
-        Simulation.runScenario(
-            FakeRuns.loadTarget("threads=simulated", List.of())
-                .withTarget(
-                    new FakeTarget(
-                        environment ->
-                            environment
-                                .getProtocolExecutor()
-                                .schedule(() -> exportFile(environment, createFailure), 500))),
-            FakeRuns.createScenario(SCRIPT.formatted("{write: 1}")),
-            RunListener.NONE));
+  @Test
+  void errorThatWasCaughtAgainLongBeforeAStopExcusesNothing() {
+    assertThat(runStopAfterCatch(error -> error, 5_000).violation().rule())
+        .isEqualTo(Rule.NODE_FAILED);
+  }
+
+  @Test
+  void caughtErrorThatWasNotInjectedExcusesNothing() {
+    assertThat(runStopAfterCatch(error -> new EOFException(), 0).violation().rule())
+        .isEqualTo(Rule.NODE_FAILED);
+  }
+
+  /** The node outlives an error, and catches an exception {@code gapMillis} before it stops. */
+  private static RunOutcome runStopAfterCatch(
+      UnaryOperator<IOException> selectCause, long gapMillis) {
+    Consumer<NodeEnvironment> export =
+        environment -> {
+          try {
+            Files.writeString(environment.getDataDirectory().resolve("export"), "content");
+          } catch (IOException error) {
+            Exception caught = new Exception("background error", selectCause.apply(error));
+            Runnable stop =
+                () -> {
+                  throw new IllegalStateException("cannot append");
+                };
+            TaskExecutor executor = environment.getProtocolExecutor();
+            executor.schedule(() -> MonitorCalls.shouldSkipHandler(caught), 59_499 - gapMillis);
+            executor.schedule(stop, 59_500);
+          }
+        };
+    FakeTarget target =
+        new FakeTarget(
+            environment ->
+                environment.getProtocolExecutor().schedule(() -> export.accept(environment), 500));
+    return Simulation.runScenario(
+        FakeRuns.loadTarget("threads=simulated", List.of()).withTarget(target),
+        FakeRuns.createScenario(SCRIPT.formatted("{write: 1}")),
+        RunListener.NONE);
   }
 
   @Test
