@@ -1,5 +1,10 @@
 package io.crashpoint.campaign;
 
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Set;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -36,6 +41,18 @@ final class HistoryFile {
       List<Night> nights,
       List<FindingHistory> findings,
       List<Tracking.FixedFile> fixedFiles) {}
+
+  /** Permits the one null in a {@link FindingHistory}. */
+  private interface NullableFixed {
+    @JsonSetter(nulls = Nulls.SET)
+    @Nullable Night fixed();
+  }
+
+  /** Permits the one null in {@link FindingFacts}. */
+  private interface NullableSettings {
+    @JsonSetter(nulls = Nulls.SET, contentNulls = Nulls.FAIL)
+    @Nullable List<String> settings();
+  }
 
   private HistoryFile() {}
 
@@ -94,6 +111,11 @@ final class HistoryFile {
         JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
+            .defaultSetterInfo(JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
+            .addMixIn(FindingHistory.class, NullableFixed.class)
+            .addMixIn(FindingFacts.class, NullableSettings.class)
             .build();
     Path file = baseline.resolve(NAME);
     if (!Files.exists(file)) {
@@ -108,10 +130,32 @@ final class HistoryFile {
             "expected version " + FORMAT_VERSION + ", but found '" + root.path("version") + "'");
       }
       Content content = mapper.treeToValue(root, Content.class);
+      checkContent(file, content);
       return new Tracking(
           new History(content.nights(), content.findings()), content.fixedFiles(), bugs);
     } catch (JsonProcessingException exception) {
       throw createError(file, String.valueOf(exception.getOriginalMessage()));
+    }
+  }
+
+  /** Refuses what the next night would drop or misnumber. */
+  private static void checkContent(Path file, Content content) {
+    long lastNumber = 0;
+    for (Night night : content.nights()) {
+      if (night.number() <= lastNumber) {
+        throw createError(file, "expected a night with a number above " + lastNumber + ", but found " + night.number());
+      }
+      lastNumber = night.number();
+    }
+    Set<String> ids = new HashSet<>();
+    for (FindingHistory finding : content.findings()) {
+      String id = finding.facts().id();
+      if (!ids.add(id)) {
+        throw createError(file, "the finding " + id + " is listed twice");
+      }
+      if (finding.last().number() > lastNumber) {
+        throw createError(file, "the finding " + id + " has the night " + finding.last().number() + ", but the nights end at " + lastNumber);
+      }
     }
   }
 

@@ -3,6 +3,8 @@ package io.crashpoint.campaign;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.Stream;
 import io.crashpoint.report.Tracking;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Signatures;
@@ -57,6 +59,47 @@ class HistoryFileTest {
         directory.resolve(HistoryFile.NAME), HistoryFile.formatHistory(history, files));
 
     assertThat(readTracking()).isEqualTo(new Tracking(history, files, List.of()));
+  }
+
+  private String formatTwoNights() {
+    List<NightFindings.Occurrence> occurrences =
+        Stream.of("a", "b")
+            .map(id -> new FindingFacts(id, "s", "t", "data-loss", List.of("p"), null, "", ""))
+            .map(facts -> new NightFindings.Occurrence(facts, facts.id(), 3))
+            .toList();
+    NightFindings night = new NightFindings("2027-01-02", "build", 9, occurrences, List.of());
+    return HistoryFile.formatHistory(History.EMPTY.addNight(night).addNight(night), List.of());
+  }
+
+  @Test
+  void readsAHistoryThatAnEditorSavedWithBomAndCrlf() throws IOException {
+    Files.writeString(directory.resolve(HistoryFile.NAME), formatTwoNights());
+    Tracking expected = readTracking();
+    Files.writeString(
+        directory.resolve(HistoryFile.NAME), "\ufeff" + formatTwoNights().replace(",", ",\r\n"));
+    assertThat(readTracking()).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "owner":""        | "owner":null
+          "profiles":["p"]  | "profiles":[null]
+          "settings":null   | "settings":[null]
+          "1":3             | "1":null
+          "findings":[      | "findings":[null,
+          "fixed_files":[]  | "fixed_files":null
+          "fixed_files":[]} | "fixed_files":[]}{"version":1}
+          "fixed_files":[]  | "fixed_files":[],"findings":[]
+          "id":"b"          | "id":"a"
+          [{"number":1      | [{"number":5
+          "last":{"number":2 | "last":{"number":7
+          """)
+  void refusesAWrongEdit(String original, String replacement) throws IOException {
+    assertThat(formatTwoNights()).contains(original);
+    refusesADamagedHistory(formatTwoNights().replace(original, replacement));
   }
 
   @ParameterizedTest
