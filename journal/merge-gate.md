@@ -37,7 +37,7 @@ Four cases would blame an old bug although no run of the old build has its signa
 
 | Case | Answer |
 |---|---|
-| A renamed method changes the signature | The same trace with a violation on the old build counts as the finding |
+| A renamed method changes the signature | The same trace with the same kind of cause on the old build counts as the finding, [unless variants contradict it](#an-equal-trace-is-not-enough) |
 | A fix uncovers a bug that the fixed one had hidden | An old run that ends at another bug is repeated with that bug's masks. If it has none, the pair is discarded |
 | The builds diverge, so that the old one ends at the hiding bug in other variants than those that fail on the new one | No blame if findings that the new build lacks end a quarter as many old runs as there are blaming variants |
 | A renamed file gives only some runs of an old bug a new signature | No blame if the variants show another finding with the same symptom over twice as often on the old build |
@@ -79,3 +79,44 @@ campaign also had a `FileAlreadyExistsException` in the added code, which is a r
 Rare old findings are the usual cause of status 3, and a night of the old build is the remedy. In the Ratis fix of R2, replays decided 13 of 17 findings, variants 3, and the search of the old build 1.
 
 Not measured: whether starting with the changed code finds a regression sooner. [focused-runs.md](focused-runs.md#changed-code) has the only trial of that mechanism.
+
+## A blind score
+
+An independent model tester wrote eleven pairs before reading the gate's code, and ran them at commit bdb8a8b8 with 200 runs and one seed each.
+Both builds had `segment-rename-without-dir-sync`, `zero-filled-tail-treated-as-damage` and `snapshot-without-segment-refused`, which end about 80% of the runs.
+
+| Change | Expected exit status | Blind |
+|---|---|---|
+| Two classes renamed, and the election timeout raised by a quarter | 4 | 4 |
+| The exception class renamed, and that timeout | 4 | 4 |
+| Error messages reworded, and the log's sync doubled | 4 | 4 |
+| That timeout and that sync | 4 | 4 |
+| Four methods renamed, and that sync | 4 | **3** |
+| The fix of `torn-tail-treated-as-fatal`, which hid an old bug | 4 | 4 |
+| The fix of `ack-before-log-sync`, likewise | 4 | 4 |
+| `leader-counts-own-unsynced-entry` | 1 | 1 |
+| A vote is sent before it is durable | 1 | 1 |
+| Truncation does not sync the directory | 1 | 1 |
+| A class renamed, and recovery refuses a log that ends before its snapshot | 1 | **4** |
+
+The doubled sync changes every trace, so nothing links the renamed signatures to the old ones. That is the documented limit.
+
+## An equal trace is not enough
+
+The regression above was in 94 of 200 runs, and passed. The first guess was that the digest, which omits an exception's text, had made two different
+exceptions equal. That can happen, but here both builds threw the same one: 3 of 32 variants ended at the old bug, with one trace.
+Attribution probes the earlier crash points of such a run, and on the new build it found the regression there. So a run with the regression's signature had the
+trace of an old violation, and one such run outweighed all variants that blamed the new build. The rename was irrelevant: a script without it passed too.
+
+Now an equal trace only proposes an old signature, and only one with the same kind of cause, such as `crash-window after rename`. The finding is pre-existing if:
+
+- no replay of its runs passes on the old build, or no variant blames the new one; or
+- the old signature is absent from the new build's variants, and ends a quarter as many old runs as there are blaming variants.
+
+Otherwise it is undecided. It is never blamed, since a rename with a change of timing gives the same picture.
+Comparing whole signatures was rejected: a rename or a reworded message changes any part but the start.
+
+## The time limit
+
+Comparisons used to ignore `--time-limit`. On one machine they now end with it. A search without a run count would use all of that time, so it gets a fifth:
+the search of the old build needs three fifths. The share is derived, not measured. A fleet's clock stops with the search, so its comparisons have no such bound.

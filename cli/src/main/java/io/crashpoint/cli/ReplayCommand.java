@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.campaign.finding.RerunBudget;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.DiskExport;
@@ -260,9 +261,10 @@ final class ReplayCommand implements Callable<Integer> {
     if (evidence.outcome().verdict() != Verdict.PASS) {
       return null;
     }
+    var budget = new RerunBudget(RerunBudget.REPLAY_WORK, specification.commandLine().getErr()::println);
     // With other snapshots, a finding may rightly not recur on its own build.
     return (snapshotBytes == null
-            ? FindingRerun.findRecurrence(build, config)
+            ? FindingRerun.findRecurrence(build, config, budget)
             : RecordingCheck.checkVersion(config)
                 .map(shortfall -> new FindingRerun.Recurrence(shortfall, null)))
         .orElse(null);

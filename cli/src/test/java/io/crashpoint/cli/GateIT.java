@@ -2,6 +2,15 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.report.Usage;
+import io.crashpoint.report.CampaignReport;
+import io.crashpoint.campaign.local.LocalCampaign;
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicReference;
+import java.time.Duration;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
@@ -213,6 +222,90 @@ class GateIT {
             "--runs",
             8)
         .assertStatus(0);
+  }
+
+  @Test
+  void aRunThatAlsoReachesAnOldBugDoesNotClearARegression() throws IOException {
+    // Attribution gives a run that ends at the old bug the cause of the earlier crash window.
+    String oldBug = "reported-2/snapshot-without-segment-refused";
+    launcher.writeFile("campaign.yaml", 
+        """
+        runs: 20
+        cluster: {voters: 3}
+        snapshot: {bytes: 1KB, interval: 0}
+        library: {retained_entries: 0, segment_bytes: 4096}
+        steps: [{elect: A}, {write: 1}, {isolate: B}, {write: 3}, {snapshot: A}, {snapshot: C}, settle]
+        """);
+
+    runGate(
+            Launcher.buildMutant(oldBug, "reported-4/log-behind-snapshot-treated-as-damage"),
+            Launcher.buildMutant(oldBug));
+
+    assertThat(listFindings("gate"))
+        .filteredOn(line -> line.contains("crash-window after rename of snapshot"))
+        .isNotEmpty()
+        .noneMatch(line -> line.startsWith("pre-existing"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 3, was not caught", "true, 4, was caught"})
+  void aBugOfTheOldBuildCatchesNoCanary(boolean hasOwnBug, int status, String expectedDetail)
+      throws IOException {
+    Path oldJar = Launcher.buildMutant(OLD_BUG);
+    Path canary = Launcher.buildMutant(OLD_BUG, hasOwnBug ? NEW_BUG : "legal/leader-steps-down-late");
+    launcher.writeFile("campaign.yaml", CAMPAIGN + "require: {canary: " + canary + "}");
+
+    assertThat(runGate(oldJar, oldJar).assertStatus(status).output()).contains(expectedDetail);
+  }
+
+  @Test
+  void comparisonsCountInTheProgressAndEndAtTheTimeLimit() throws Exception {
+    TargetBundle bundle =
+        TargetBundle.locate(Main.getHome(), "raft", List.of(Launcher.buildMutant(OLD_BUG)));
+    Duration timeLimit = Duration.ofDays(1);
+    CampaignRequest request =
+        new CampaignRequest(
+            ConfigReader.parse("test", CAMPAIGN),
+            new ReplayCommands("crashpoint", null, List.of()),
+            null,
+            null,
+            Path.of("findings"),
+            1,
+            timeLimit,
+            false);
+    try (Build build = Build.loadBuild(bundle)) {
+      CampaignInputs inputs =
+          InputReader.addGate(
+              build,
+              InputReader.readInputs(build, request),
+              TargetBundle.locate(Main.getHome(), "raft", List.of()));
+      AtomicReference<LocalCampaign> campaign = new AtomicReference<>();
+      Consumer<CampaignProgress> expireAtFirstComparison =
+          progress -> {
+            if (progress.comparisonRunCount() > 0) {
+              campaign.get().setEarlierUsage(new Usage(timeLimit.toSeconds(), 0, 0, 0));
+            }
+          };
+      campaign.set(new LocalCampaign(build, inputs, 1, expireAtFirstComparison, lines -> {}));
+
+      CampaignReport report = campaign.get().runCampaign(null);
+
+      assertThat(report.getVerdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(report.gate().originsById().values())
+          .isNotEmpty()
+          .allMatch(origin -> origin.detail().contains("--time-limit"));
+    }
+  }
+
+  @Test
+  void blamesASettingThatTheOldBuildLacks() throws IOException {
+    launcher.writeFile(
+        "campaign.yaml", "runs: 4\nstrategy: random\nlibrary: {lock_file: true}\nsteps: [{write: 1}, {crash: B}, {restart: B}]\n");
+    Path target = RaftVariantBundle.createBundle(directory, NewSettingTarget.class);
+
+    launcher
+        .runCommand("check", "campaign.yaml", "--target", target, "--against", "raft")
+        .assertStatus(1);
   }
 
   @Test

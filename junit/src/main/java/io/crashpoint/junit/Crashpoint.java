@@ -1,5 +1,6 @@
 package io.crashpoint.junit;
 
+import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
@@ -74,7 +75,7 @@ public final class Crashpoint implements AutoCloseable {
       throw new IllegalArgumentException("runCount is " + runCount + "; expected at least 1");
     }
     return checkCampaign(
-        ConfigReader.createDefault().withOption(Option.RUNS, runCount), null, null);
+        ConfigReader.createDefault().withOption(Option.RUNS, runCount), null, null, null);
   }
 
   /**
@@ -85,7 +86,7 @@ public final class Crashpoint implements AutoCloseable {
    * @return the totals of the campaign's own runs
    */
   public CampaignTotals checkCampaign(Path configFile) throws IOException, InterruptedException {
-    return checkCampaign(ConfigReader.read(configFile), configFile, null);
+    return checkCampaign(ConfigReader.read(configFile), configFile, null, null);
   }
 
   /**
@@ -101,11 +102,24 @@ public final class Crashpoint implements AutoCloseable {
     return checkCampaign(
         ConfigReader.read(configFile),
         configFile,
-        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)));
+        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)), null);
+  }
+
+  /**
+   * Runs {@link #checkAgainst} with the output directory of a night as its {@code --baseline}, so
+   * that it also catches a reverted fix.
+   */
+  public CampaignTotals checkAgainstWithBaseline(
+      Path configFile, Path baselineDirectory, Path... oldBuild)
+      throws IOException, InterruptedException {
+    return checkCampaign(
+        ConfigReader.read(configFile),
+        configFile,
+        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)), baselineDirectory);
   }
 
   private CampaignTotals checkCampaign(
-      CampaignConfig config, @Nullable Path configFile, @Nullable TargetBundle oldBundle)
+      CampaignConfig config, @Nullable Path configFile, @Nullable TargetBundle oldBundle, @Nullable Path baselineDirectory)
       throws IOException, InterruptedException {
     CampaignRequest request =
         new CampaignRequest(
@@ -113,7 +127,7 @@ public final class Crashpoint implements AutoCloseable {
             new ReplayCommands(
                 "crashpoint", configFile, List.of(), LibraryProperties.readProperties()),
             /* home= */ null,
-            /* baselineDirectory= */ null,
+            baselineDirectory,
             outputDirectory,
             LocalCampaign.chooseThreadCount(config),
             /* timeLimit= */ null,
@@ -123,7 +137,7 @@ public final class Crashpoint implements AutoCloseable {
       inputs = InputReader.addGate(build, inputs, oldBundle);
     }
     LocalCampaign.checkHeap(inputs);
-    inputs = InputReader.runTrials(build, inputs, /* baselineDirectory= */ null);
+    inputs = InputReader.runTrials(build, inputs, baselineDirectory);
     CampaignReport report =
         new LocalCampaign(build, inputs, request.threadCount(), progress -> {}, lines -> {})
             .runCampaign(null);
@@ -167,7 +181,7 @@ public final class Crashpoint implements AutoCloseable {
     if (outcome.verdict() != Verdict.PASS) {
       throw new IllegalStateException(file + " is undecided: " + outcome.message());
     }
-    FindingRerun.Recurrence recurrence = FindingRerun.findRecurrence(build, config).orElse(null);
+    FindingRerun.Recurrence recurrence = FindingRerun.findRecurrence(build, config, RerunBudget.createUnlimited()).orElse(null);
     if (recurrence == null) {
       return outcome;
     }

@@ -1,6 +1,7 @@
 package io.crashpoint.junit;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.raft.RaftNode;
@@ -40,6 +41,26 @@ class GateTest {
   void anIntroducedFindingFails(Crashpoint crashpoint) {
     assertThatThrownBy(
             () -> crashpoint.checkAgainst(writeCampaign(), writeTarget(CrashpointTest.class)))
+        .isInstanceOf(ViolationError.class);
+  }
+
+  @Test
+  void aBaselineOfAnotherTargetNameRevealsARevertedFix(Crashpoint crashpoint) throws Exception {
+    Path oldBuild = writeTarget(CrashpointTest.class);
+    ViolationError error =
+        catchThrowableOfType(ViolationError.class, () -> crashpoint.checkCampaign(writeCampaign()));
+    Path night = directory.resolve("night");
+    Path findings = Files.createDirectories(night.resolve("findings"));
+    Files.copy(error.getFindingFile(), findings.resolve("earlier.yaml"));
+    Files.writeString(
+        night.resolve("summary.json"),
+        "{\"version\": 1, \"target\": \"bundle\", \"findings\": [{\"id\": \"earlier\"}]}");
+    // This campaign cannot find the bug itself.
+    Path idle =
+        Files.writeString(directory.resolve("idle.yaml"), "runs: 1\nstrategy: random\nsteps: [{write: 1}]\n");
+
+    crashpoint.checkAgainst(idle, oldBuild);
+    assertThatThrownBy(() -> crashpoint.checkAgainstWithBaseline(idle, night, oldBuild))
         .isInstanceOf(ViolationError.class);
   }
 

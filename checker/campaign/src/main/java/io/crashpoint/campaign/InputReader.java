@@ -99,13 +99,15 @@ public final class InputReader {
         policy.bugsFile() == null
             ? List.of()
             : KnownBug.readFile(directory.resolve(policy.bugsFile()));
+    // The JUnit extension has no home, and another name for the target than the command has.
+    String target = request.home() == null ? null : build.bundle().name();
     return new CampaignInputs(
         config,
         policy.canary() == null ? null : Canary.locateCanary(policy.canary(), request),
         includes,
         baseline == null && policy.savedFindings().isEmpty()
             ? null
-            : Baseline.readBaseline(build.bundle(), baseline, saved),
+            : Baseline.readBaseline(build.bundle(), target, baseline, saved),
         /* gate= */ null,
         baseline == null
             ? new Tracking(History.EMPTY, List.of(), bugs)

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param plannedRunCount 0 if it is not known in advance
  * @param undecidedRunCount the errors and inconclusive runs
+ * @param comparisonRunCount the further runs that compare a gate's findings with its old build
  * @param findings most severe first
  */
 public record CampaignProgress(
@@ -16,4 +17,17 @@ public record CampaignProgress(
     long violatingRunCount,
     long undecidedRunCount,
     long recoveredStateCount,
-    List<FindingProgress> findings) {}
+    long comparisonRunCount,
+    List<FindingProgress> findings) {
+  /** Creates the progress of a campaign without an old build. */
+  public CampaignProgress(
+      long runCount,
+      long plannedRunCount,
+      long fullSizeRunCount,
+      long violatingRunCount,
+      long undecidedRunCount,
+      long recoveredStateCount,
+      List<FindingProgress> findings) {
+    this(runCount, plannedRunCount, fullSizeRunCount, violatingRunCount, undecidedRunCount, recoveredStateCount, 0, findings);
+  }
+}

@@ -53,9 +53,9 @@ public record FindingFile(String path, String id, String group, String text, boo
 
   /**
    * Reads the findings that the summary in the output directory {@code baseline} lists, and its
-   * earlier findings that are not fixed, unless the user has deleted their files.
+   * earlier findings that are not fixed, unless the user has deleted their files. A null {@code target} accepts the baseline of any target.
    */
-  static List<FindingFile> readBaseline(Path baseline, String target) {
+  static List<FindingFile> readBaseline(Path baseline, @Nullable String target) {
     Path summaryFile = FileManifest.locateFile(baseline, "summary.json");
     JsonNode summary;
     try {
@@ -79,7 +79,7 @@ public record FindingFile(String path, String id, String group, String text, boo
               + SummaryWriter.FORMAT_VERSION
               + " with a list of findings");
     }
-    if (!TargetBundle.isSameTarget(summary.path("target").asText(), target)) {
+    if (target != null && !TargetBundle.isSameTarget(summary.path("target").asText(), target)) {
       throw new ConfigException(
           "--baseline: "
               + baseline

@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.finding;
 
+import io.crashpoint.simulator.RunStarts;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -62,12 +63,18 @@ public final class FindingRerun {
   private final RecordedScenario recorded;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final ScenarioVariants variants;
+  private final RerunBudget budget;
   private int neighbourCount;
 
   /** A stall in one of the runs, which may be the finding. */
   private @Nullable String undecidedStall;
 
   private FindingRerun(Build build, FindingFile file) {
+    this(build, file, RerunBudget.createUnlimited());
+  }
+
+  private FindingRerun(Build build, FindingFile file, RerunBudget budget) {
+    this.budget = budget;
     this.build = build;
     this.file = file;
     CampaignConfig config = file.parseConfig();
@@ -120,28 +127,32 @@ public final class FindingRerun {
    * For a {@code config} whose own scenario passes, returns a run with another timing that shows
    * its finding, or else why that pass is no fix. Returns nothing if the pass stands.
    */
-  public static Optional<Recurrence> findRecurrence(Build build, CampaignConfig config) {
-    return Optional.ofNullable(config.finding().get("id"))
-        .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
-        .map(file -> new FindingRerun(build, file))
-        .flatMap(
-            rerun ->
-                rerun
-                    .searchOtherTimings()
-                    .map(rerun::createRecurrence)
-                    .or(rerun::findUndecidedRecurrence))
-        .or(
-            () ->
-                RecordingCheck.findShortfall(build.id(), config)
-                    .map(shortfall -> new Recurrence(shortfall, null)));
+  public static Optional<Recurrence> findRecurrence(Build build, CampaignConfig config, RerunBudget budget) {
+    try (RunStarts unused = new RunStarts(budget::countRun)) {
+      return Optional.ofNullable(config.finding().get("id"))
+          .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
+          .map(file -> new FindingRerun(build, file, budget))
+          .flatMap(
+              rerun ->
+                  rerun
+                      .searchOtherTimings()
+                      .map(rerun::createRecurrence)
+                      .or(rerun::findUndecidedRecurrence))
+          .or(
+              () ->
+                  RecordingCheck.findShortfall(build.id(), config)
+                      .map(shortfall -> new Recurrence(shortfall, null)));
+    }
   }
 
   private Optional<Recurrence> findUndecidedRecurrence() {
-    return Optional.ofNullable(undecidedStall)
-        .map(
-            stall ->
-                new Recurrence(
-                    "the file's own run passes, but with another timing " + stall, null));
+    if (undecidedStall != null) {
+      return Optional.of(
+          new Recurrence("the file's own run passes, but with another timing " + undecidedStall, null));
+    }
+    return budget.isExhausted() && !variants.hasMinimumCount()
+        ? Optional.of(new Recurrence(budget.describeExhaustion(), null))
+        : Optional.empty();
   }
 
   private Recurrence createRecurrence(String source) {
@@ -167,14 +178,17 @@ public final class FindingRerun {
       if (isShown()) {
         return Optional.of("a neighbouring crash point");
       }
+      if (budget.isExhausted()) {
+        return Optional.empty();
+      }
     }
-    boolean shown =
+    var unused =
         variants.runUntil(
             (schedule, outcome) -> {
               addFindings(schedule, outcome);
-              return isShown();
+              return isShown() || budget.isExhausted();
             });
-    return shown ? Optional.of("a variant of its scenario") : Optional.empty();
+    return isShown() ? Optional.of("a variant of its scenario") : Optional.empty();
   }
 
   private Result createFailure(EarlierFinding earlier, Verdict verdict, String detail) {
@@ -257,6 +271,7 @@ public final class FindingRerun {
   }
 
   private void addFindings(Schedule schedule, RunOutcome outcome) {
+    budget.addOutcome(outcome);
     if (undecidedStall == null && Rule.NO_PROGRESS.getId().equals(header.get("rule"))) {
       undecidedStall = outcome.statistics().getUndecidedStall();
     }

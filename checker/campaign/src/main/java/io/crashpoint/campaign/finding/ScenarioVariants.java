@@ -90,6 +90,11 @@ public final class ScenarioVariants {
     return false;
   }
 
+  /** Returns whether the variants so far suffice for a scenario with expensive runs. */
+  boolean hasMinimumCount() {
+    return variantCount >= MIN_VARIANT_COUNT;
+  }
+
   int getVariantCount() {
     return variantCount;
   }

@@ -44,7 +44,7 @@ public final class FindingComparison {
   }
 
   private boolean needsRound() {
-    if (counts.oldEvidence() != null || !failures.isEmpty() || roundCount == ROUND_ENDS.size()) {
+    if (isPreExisting() || !failures.isEmpty() || roundCount == ROUND_ENDS.size()) {
       return false;
     }
     int blamingCount = counts.blamingDigests().size();
@@ -54,7 +54,30 @@ public final class FindingComparison {
     return roundCount < 2
         || (blamingCount < BLAMING_VARIANT_COUNT
             && reachableCount >= BLAMING_VARIANT_COUNT
+            && counts.sameTraceIds().isEmpty()
             && listReplacedIds().isEmpty());
+  }
+
+  /** Returns whether {@link #getCounts} show that the old build has the finding. */
+  public boolean isPreExisting() {
+    return counts.oldEvidence() != null || !listRenamedIds().isEmpty();
+  }
+
+  /**
+   * Returns the old build's signatures of the finding. An equal trace does not suffice, since one
+   * run can reach both a regression and an old bug. If any variant blames the new build, the old
+   * signature must be absent from the new build's variants, and frequent in those of the old.
+   */
+  private List<String> listRenamedIds() {
+    int blamingCount = counts.blamingDigests().size();
+    return counts.sameTraceIds().stream()
+        .filter(
+            id ->
+                blamingCount == 0
+                    || (!counts.newCountsById().containsKey(id)
+                        && counts.oldCountsById().getOrDefault(id, 0) * HIDING_DIVISOR
+                            >= blamingCount))
+        .toList();
   }
 
   private int getBatchCount() {
@@ -74,6 +97,12 @@ public final class FindingComparison {
   public void addFailedBatch(String message) {
     openBatchCount--;
     failures.add(message);
+  }
+
+  /** Abandons the open batches. The finding is then undecided, unless it is pre-existing. */
+  public void abandonBatches(String reason) {
+    openBatchCount = 0;
+    failures.add(reason);
   }
 
   public boolean hasOpenBatch() {
@@ -98,6 +127,11 @@ public final class FindingComparison {
           FindingStatus.PRE_EXISTING,
           Objects.requireNonNullElse(counts.oldEvidence(), "a search of the old build shows it"));
     }
+    if (!listRenamedIds().isEmpty()) {
+      return new FindingOrigin(
+          FindingStatus.PRE_EXISTING,
+          "the old build shows it with the same trace, as " + String.join(", ", listRenamedIds()));
+    }
     int blamingCount = counts.blamingDigests().size();
     String evidence =
         "%s of %s show it on the new build while the old build passes"
@@ -105,6 +139,11 @@ public final class FindingComparison {
     String doubt;
     if (!failures.isEmpty()) {
       doubt = "a comparison failed: " + failures.first();
+    } else if (!counts.sameTraceIds().isEmpty()) {
+      doubt =
+          "it may be another signature of "
+              + String.join(", ", counts.sameTraceIds())
+              + ", which the old build shows in a run with the same trace";
     } else if (!listReplacedIds().isEmpty()) {
       doubt =
           "it may be another signature of "

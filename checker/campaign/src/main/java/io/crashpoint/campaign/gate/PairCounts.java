@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param newCountsById the number of the new build's runs with each finding
  * @param oldCountsById the number of the old build's runs with each finding
  * @param similarIds those of the old build's findings that had a symptom of this one
+ * @param sameTraceIds those of the old build's findings that had the trace and the kind of cause of
+ *     a run with this one
  */
 public record PairCounts(
     @Nullable String oldEvidence,
@@ -30,12 +32,12 @@ public record PairCounts(
     int discardedCount,
     SortedMap<String, Integer> newCountsById,
     SortedMap<String, Integer> oldCountsById,
-    SortedSet<String> similarIds) {
+    SortedSet<String> similarIds, SortedSet<String> sameTraceIds) {
 
   /** Returns the counts of no run. */
   public static PairCounts createEmpty(@Nullable String oldEvidence) {
     return new PairCounts(
-        oldEvidence, 0, new TreeSet<>(), 0, new TreeMap<>(), new TreeMap<>(), new TreeSet<>());
+        oldEvidence, 0, new TreeSet<>(), 0, new TreeMap<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
   }
 
   /** The order of additions does not change the result. */
@@ -51,7 +53,7 @@ public record PairCounts(
         discardedCount + other.discardedCount,
         sumCounts(newCountsById, other.newCountsById),
         sumCounts(oldCountsById, other.oldCountsById),
-        createUnion(similarIds, other.similarIds));
+        createUnion(similarIds, other.similarIds), createUnion(sameTraceIds, other.sameTraceIds));
   }
 
   private static <T> SortedSet<T> createUnion(Set<T> first, Set<T> second) {

@@ -59,6 +59,8 @@ public final class PairRunner {
   private final Build newBuild;
   private final Build oldBuild;
   private final String findingId;
+  private final String causeKind;
+  private final SortedSet<String> sameTraceIds = new TreeSet<>();
   private final SortedSet<Long> blamingDigests = new TreeSet<>();
   private final Set<String> symptomIds;
   private final SortedSet<String> similarIds = new TreeSet<>();
@@ -68,19 +70,31 @@ public final class PairRunner {
   private int discardedCount;
   private long work;
   private boolean shownOnOld;
+  private boolean hasPassedReplay;
 
   public PairRunner(Build newBuild, Build oldBuild, FindingGroup finding) {
     this.newBuild = newBuild;
     this.oldBuild = oldBuild;
     findingId = finding.id();
+    causeKind = parseCauseKind(finding.signature());
     symptomIds = finding.symptomIds();
+  }
+
+  /** Returns the start of {@code signature} that has no name, as "crash-window after rename". */
+  private static String parseCauseKind(String signature) {
+    return signature.split(" of | in |:", 2)[0];
   }
 
   /** Returns whether the finding file {@code text} shows the finding on the old build. */
   public boolean replayOnOld(String text, long newTraceDigest) {
     Scenario scenario = oldBuild.createScenario(parseForOld(text));
-    runOnOld(scenario, newTraceDigest);
+    hasPassedReplay |= runOnOld(scenario, newTraceDigest).causes().isEmpty();
     return shownOnOld;
+  }
+
+  /** Returns whether every replay failed on the old build, and one with the finding's trace. */
+  public boolean isRenamedInReplays() {
+    return !hasPassedReplay && !sameTraceIds.isEmpty();
   }
 
   /** Returns whether a rerun of the earlier finding {@code file} shows it on the old build. */
@@ -105,7 +119,7 @@ public final class PairRunner {
         discardedCount,
         newCountsById,
         oldCountsById,
-        similarIds);
+        similarIds, sameTraceIds);
   }
 
   /** Each variant has its faults at the storage calls of its own build. */
@@ -153,8 +167,11 @@ public final class PairRunner {
    */
   private Trial runOnOld(Scenario scenario, @Nullable Long newTraceDigest) {
     Trial first = runTrial(oldBuild, scenario);
-    shownOnOld |=
-        !first.causes().isEmpty() && Objects.equals(newTraceDigest, first.outcome().traceDigest());
+    if (Objects.equals(newTraceDigest, first.outcome().traceDigest())) {
+      first.causes().stream()
+          .filter(cause -> parseCauseKind(cause.signature()).equals(causeKind))
+          .forEach(cause -> sameTraceIds.add(cause.id()));
+    }
     Trial trial = first;
     Scenario masked = scenario;
     for (int count = 0; count < MAX_MASKING_COUNT && !trial.hasFinding(findingId); count++) {

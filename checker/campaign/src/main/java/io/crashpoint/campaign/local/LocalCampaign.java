@@ -56,6 +56,9 @@ public final class LocalCampaign {
   /** Threads start one by one, since a run costs ten times as much before its code is compiled. */
   private static final Duration THREAD_START_INTERVAL = Duration.ofMillis(400);
 
+  /** A gate's search of the old build takes up to three times as long as that of the new one. */
+  private static final int GATE_SEARCH_DIVISOR = 5;
+
   private record FinishedTask(NumberedTask task, CampaignTaskExecutor.Execution execution) {}
 
   private static final class RunningTask implements TaskContext {
@@ -89,7 +92,10 @@ public final class LocalCampaign {
   private final Build build;
   private final CampaignInputs inputs;
   private final int threadCount;
+
+  /** Of the search. A gate's comparisons end at {@link CampaignInputs#timeLimitNanos}. */
   private final long timeLimitNanos;
+
   private final Consumer<CampaignProgress> progressListener;
   private final CampaignTaskExecutor executor;
   private final RunLineSorter runLines;
@@ -115,7 +121,10 @@ public final class LocalCampaign {
     this.inputs = inputs;
     this.progressListener = progressListener;
     this.threadCount = threadCount;
-    timeLimitNanos = inputs.timeLimitNanos();
+    timeLimitNanos =
+        inputs.gate() != null && inputs.config().isOpenEnded()
+            ? inputs.timeLimitNanos() / GATE_SEARCH_DIVISOR
+            : inputs.timeLimitNanos();
     executor = new CampaignTaskExecutor(build, inputs);
     runLines = new RunLineSorter(runListener);
   }
@@ -169,6 +178,9 @@ public final class LocalCampaign {
       while (!state.isDone(inputs) || !runningById.isEmpty()) {
         if (log != null && log.isComplete() && isRestartDue()) {
           throw new RestartException(measureUsage());
+        }
+        if (getElapsedNanos() >= inputs.timeLimitNanos()) {
+          state.stopComparisons();
         }
         startTasks(threads);
         if (runningById.isEmpty()) {

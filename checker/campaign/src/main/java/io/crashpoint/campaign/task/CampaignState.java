@@ -127,8 +127,16 @@ public final class CampaignState {
     return searches.get(0);
   }
 
-  /** Returns whether the search of {@code task} has ended early. */
+  /** Ends the comparisons with the old build. Their findings are undecided or pre-existing. */
+  public void stopComparisons() {
+    gate.stopAtTimeLimit();
+  }
+
+  /** Returns whether the search or the comparison of {@code task} has ended early. */
   public boolean isObsolete(CampaignTask task) {
+    if (task instanceof CampaignTask.Compare) {
+      return gate.hasTimedOut();
+    }
     if (task instanceof CampaignTask.SearchOld search) {
       return gate.hasSearchEnded(search.searchIndex());
     }

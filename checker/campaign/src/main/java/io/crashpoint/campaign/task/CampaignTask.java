@@ -47,8 +47,8 @@ public sealed interface CampaignTask {
   /** Repeats runs from their seeds, and compares the trace digests. */
   record Repeat(List<RunSample.Run> runs) implements CampaignTask {}
 
-  /** Some runs of the canary. */
-  record CheckCanary(SearchTask task) implements CampaignTask {}
+  /** Some runs of the canary. Earlier tasks have found that {@code ignoredIds} do not catch it. */
+  record CheckCanary(SearchTask task, List<String> ignoredIds) implements CampaignTask {}
 
   /** Returns whether this makes runs of the campaign's own file, which the time limit bounds. */
   default boolean isMainSearch() {

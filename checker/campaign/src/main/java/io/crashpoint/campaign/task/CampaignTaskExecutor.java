@@ -1,5 +1,7 @@
 package io.crashpoint.campaign.task;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
 import io.crashpoint.campaign.finding.FindingRerun;
@@ -108,15 +110,27 @@ public final class CampaignTaskExecutor implements AutoCloseable {
               .map(run -> "seed " + run.seed() + " gave another trace digest")
               .toList());
     }
+    return new TaskOutput.Searched(searchCanary((CampaignTask.CheckCanary) task));
+  }
+
+  /** A gate accepts the old build's bugs without mutes, so they would catch any canary. */
+  private SearchSummary searchCanary(CampaignTask.CheckCanary task) {
+    Build canary = getCanaryBuild();
+    Set<String> judgedIds = new HashSet<>(task.ignoredIds());
     SearchTaskRunner.Host host =
         new SearchTaskRunner.Host() {
           @Override
           public boolean isFinal(RunFinding finding) {
-            return !inputs.isMuted(finding);
+            return judgedIds.add(finding.id())
+                && !inputs.isMuted(finding)
+                && (inputs.gate() == null
+                    || !getOldBuildExecutor().hasCanaryFinding(canary, finding));
           }
         };
-    return new TaskOutput.Searched(
-        createCanaryRunner().runTask(((CampaignTask.CheckCanary) task).task(), host));
+    CampaignConfig config = Canary.createConfig(inputs);
+    return new SearchTaskRunner(
+            config, new RunExecutor(canary.createCampaign(config), canary.target()))
+        .runTask(task.task(), host);
   }
 
   private synchronized OldBuildExecutor getOldBuildExecutor() {
@@ -138,14 +152,12 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         runner.runTask(search.task(), createHost(context, overdue, result -> {})));
   }
 
-  private synchronized SearchTaskRunner createCanaryRunner() {
+  private synchronized Build getCanaryBuild() {
     if (canaryBuild == null) {
       canaryBuild =
           Build.loadBuild(Objects.requireNonNull(inputs.canary()).createBundle(build.bundle()));
     }
-    CampaignConfig config = Canary.createConfig(inputs);
-    return new SearchTaskRunner(
-        config, new RunExecutor(canaryBuild.createCampaign(config), canaryBuild.target()));
+    return canaryBuild;
   }
 
   /** Passes each line for runs.ndjson to {@code lineListener} as soon as its run ends. */

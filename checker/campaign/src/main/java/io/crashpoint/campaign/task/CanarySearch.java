@@ -1,5 +1,7 @@
 package io.crashpoint.campaign.task;
 
+import io.crashpoint.explorer.plan.SearchSummary;
+import java.util.Comparator;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
 import io.crashpoint.explorer.plan.SearchPlan;
@@ -14,7 +16,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the canary until its first violation that is not muted. One task is open at a time,
+ * Searches the canary until its first violation that is neither muted nor one of a gate's old build. One task is open at a time,
  * since an early one usually catches it.
  */
 final class CanarySearch {
@@ -39,7 +41,7 @@ final class CanarySearch {
       if (!waitingTasks.isEmpty() && !plan.isStopped()) {
         return takeTask();
       }
-      check = createCheck(inputs, name);
+      check = createCheck(inputs, name, searched.summary());
     } else {
       check =
           new Check(
@@ -58,22 +60,27 @@ final class CanarySearch {
 
   private List<NumberedTask> takeTask() {
     SearchTask task = waitingTasks.remove();
+    List<String> ignoredIds =
+        plan.getTotals().getFindingGroups().stream().map(FindingGroup::id).toList();
     return List.of(
-        new NumberedTask(FIRST_TASK_ID + task.index(), new CampaignTask.CheckCanary(task), null));
+        new NumberedTask(FIRST_TASK_ID + task.index(), new CampaignTask.CheckCanary(task, ignoredIds), null));
   }
 
-  private Check createCheck(CampaignInputs inputs, String name) {
-    for (FindingGroup group : plan.getTotals().getFindingGroups()) {
-      if (!inputs.isMuted(group.example())) {
-        return Check.createRequirement(
-            "canary",
-            true,
-            "%s was caught by %s after %s"
-                .formatted(
-                    name,
-                    group.violation().rule().getId(),
-                    Formats.formatCount(group.firstRunId() + 1, "run")));
-      }
+  private Check createCheck(CampaignInputs inputs, String name, SearchSummary lastSummary) {
+    if (lastSummary.end() == SearchSummary.End.FINDING) {
+      FindingGroup group =
+          plan.getTotals().getFindingGroups().stream()
+              .filter(found -> !inputs.isMuted(found.example()))
+              .max(Comparator.comparingLong(FindingGroup::firstRunId))
+              .orElseThrow();
+      return Check.createRequirement(
+          "canary",
+          true,
+          "%s was caught by %s after %s"
+              .formatted(
+                  name,
+                  group.violation().rule().getId(),
+                  Formats.formatCount(group.firstRunId() + 1, "run")));
     }
     String runCount = Formats.formatCount(plan.getTotals().getCompletedCount(), "run");
     return Check.createRequirement("canary", false, name + " was not caught in " + runCount);

@@ -48,8 +48,10 @@ final class GateState {
   private final TreeMap<Integer, OldSearch> oldSearchesByIndex = new TreeMap<>();
   private long taskCount;
 
-  /** Whether the old searches have ended early, because they had shown every finding. */
+  /** Whether the old searches have ended early, at the time limit or with every finding. */
   private boolean searchesStopped;
+
+  private boolean timedOut;
 
   List<NumberedTask> addShrunkFinding(CampaignTask.Shrink source, TaskOutput.Shrunk shrunk) {
     String id = source.group().id();
@@ -63,6 +65,9 @@ final class GateState {
   }
 
   List<NumberedTask> addComparison(CampaignTask.Compare task, TaskOutput output) {
+    if (timedOut) {
+      return List.of();
+    }
     String id = task.source().group().id();
     FindingComparison comparison = Objects.requireNonNull(comparisonsById.get(id));
     if (output instanceof TaskOutput.Compared compared) {
@@ -73,9 +78,33 @@ final class GateState {
     return startRound(id);
   }
 
+  /** Ends every comparison and old search, and starts no other. */
+  void stopAtTimeLimit() {
+    timedOut = true;
+    searchesStopped = true;
+    List.copyOf(subjectsById.keySet()).forEach(this::startRound);
+  }
+
+  boolean hasTimedOut() {
+    return timedOut;
+  }
+
+  /** Returns the runs of all variants on both builds, and of the old searches. */
+  long countRuns() {
+    return comparisonsById.values().stream()
+            .mapToLong(comparison -> 2L * comparison.getCounts().pairCount())
+            .sum()
+        + oldSearchesByIndex.values().stream()
+            .mapToLong(search -> search.plan().getTotals().getCompletedCount())
+            .sum();
+  }
+
   private List<NumberedTask> startRound(String id) {
     FindingComparison comparison = Objects.requireNonNull(comparisonsById.get(id));
     Subject subject = Objects.requireNonNull(subjectsById.get(id));
+    if (timedOut) {
+      comparison.abandonBatches("--time-limit had passed");
+    }
     List<NumberedTask> tasks = new ArrayList<>();
     for (int index : comparison.startRound()) {
       tasks.add(
@@ -168,7 +197,7 @@ final class GateState {
   private @Nullable String findShortfall(String id) {
     OldSearch search = oldSearchesByIndex.get(searchIndexesById.get(id));
     if (search == null || !search.plan().isFinished()) {
-      return "the search of the old build did not end";
+      return "the search of the old build did not end" + (timedOut ? " within --time-limit" : "");
     }
     CampaignTotals totals = search.plan().getTotals();
     long undecidedCount =
@@ -183,7 +212,7 @@ final class GateState {
 
   private List<String> listUnknownIds(Set<String> oldIds) {
     return comparisonsById.entrySet().stream()
-        .filter(entry -> entry.getValue().getCounts().oldEvidence() == null)
+        .filter(entry -> !entry.getValue().isPreExisting())
         .map(Map.Entry::getKey)
         .filter(id -> !oldIds.contains(id))
         .toList();

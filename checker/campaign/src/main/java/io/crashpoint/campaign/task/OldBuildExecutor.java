@@ -1,5 +1,7 @@
 package io.crashpoint.campaign.task;
 
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.campaign.Canary;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.gate.PairCounts;
@@ -23,6 +25,8 @@ final class OldBuildExecutor implements AutoCloseable {
 
   private static final int UNSHRUNK_BATCH_PERIOD = 8;
 
+  private static final String REPLAY_EVIDENCE = "a replay of its run shows it on the old build";
+
   private final Build newBuild;
   private final Build oldBuild;
   private final CampaignInputs inputs;
@@ -44,16 +48,37 @@ final class OldBuildExecutor implements AutoCloseable {
     }
     PairRunner runner = new PairRunner(newBuild, oldBuild, task.group());
     try {
-      for (RunFinding example : task.group().examples()) {
-        if (runner.replayOnOld(formatExample(task, example), example.traceDigest())) {
-          return "a replay of its run shows it on the old build";
-        }
+      if (replayExamples(runner, task)) {
+        return REPLAY_EVIDENCE;
       }
     } catch (RuntimeException repeatedByCompare) {
       // The finding must still be shrunk. Its batches run this scenario too, and report a failure.
       return null;
     }
-    return null;
+    return runner.isRenamedInReplays() ? REPLAY_EVIDENCE + ", with another signature" : null;
+  }
+
+  private boolean replayExamples(PairRunner runner, CampaignTask.Shrink task) {
+    return task.group().examples().stream()
+        .anyMatch(example -> runner.replayOnOld(formatExample(task, example), example.traceDigest()));
+  }
+
+  /** Returns whether the old build may have {@code finding} of the search of {@code canaryBuild}. */
+  boolean hasCanaryFinding(Build canaryBuild, RunFinding finding) {
+    if (gate.knownIds().contains(finding.id())) {
+      return true;
+    }
+    PairRunner runner = new PairRunner(canaryBuild, oldBuild, FindingGroup.create(finding, 0, ""));
+    String text =
+        finding.formatFile(
+            canaryBuild.createFactory(Canary.createConfig(inputs)),
+            canaryBuild.bundle().name(),
+            canaryBuild.id());
+    if (runner.replayOnOld(text, finding.traceDigest()) || runner.isRenamedInReplays()) {
+      return true;
+    }
+    PairCounts counts = runner.runBatch(text, 0);
+    return counts.oldEvidence() != null || !counts.sameTraceIds().isEmpty();
   }
 
   /** The first batch also replays the shrunk finding, and the earlier ones with its id. */
@@ -64,6 +89,10 @@ final class OldBuildExecutor implements AutoCloseable {
     if (task.batchIndex() == 0) {
       if (runner.replayOnOld(task.fileText(), task.traceDigest())) {
         return PairCounts.createEmpty("a replay of its file shows it on the old build");
+      }
+      // These replays also give the batch the old signatures with the finding's trace.
+      if (replayExamples(runner, source)) {
+        return PairCounts.createEmpty(REPLAY_EVIDENCE);
       }
       if (inputs.listEarlierFindings().stream()
           .anyMatch(file -> file.id().equals(id) && runner.rerunOnOld(file))) {

@@ -50,6 +50,7 @@ public final class StateReports {
         totals.getRunCount(Verdict.VIOLATION),
         totals.getRunCount(Verdict.ERROR) + totals.getRunCount(Verdict.INCONCLUSIVE),
         totals.getRecoveredStateCount(),
+        state.getGate().countRuns(),
         state.getTriage().listGroups(totals).stream()
             .sorted(Comparator.comparing(group -> group.violation().rule().getSeverity()))
             .map(

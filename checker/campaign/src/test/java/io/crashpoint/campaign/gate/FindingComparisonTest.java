@@ -23,7 +23,7 @@ class FindingComparisonTest {
     SortedSet<Long> digests = new TreeSet<>();
     LongStream.range(0, blamingCount).forEach(index -> digests.add(100L * batchIndex + index));
     return new PairCounts(
-        null, 32, digests, 0, new TreeMap<>(), new TreeMap<>(old), new TreeSet<>());
+        null, 32, digests, 0, new TreeMap<>(), new TreeMap<>(old), new TreeSet<>(), new TreeSet<>());
   }
 
   /** Returns the number of batches. */
@@ -90,8 +90,32 @@ class FindingComparisonTest {
             0,
             new TreeMap<>(Map.of("other", newCount)),
             new TreeMap<>(Map.of("other", 2)),
-            new TreeSet<>(Set.of("other")));
+            new TreeSet<>(Set.of("other")), new TreeSet<>());
     runRounds(index -> createBatch(index, 8, Map.of()).addCounts(similar));
+    assertThat(decideStatus("other")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 1, 0, PRE_EXISTING",
+    "0, 9, 5, PRE_EXISTING",
+    "12, 3, 0, PRE_EXISTING",
+    "13, 3, 0, UNDECIDED",
+    "12, 9, 5, UNDECIDED"
+  })
+  void anOldFindingWithTheSameTraceCountsOnlyIfTheFindingReplacesIt(
+      int blamingCount, int oldCount, int newCount, FindingStatus expected) {
+    PairCounts sameTrace =
+        new PairCounts(
+            null,
+            0,
+            new TreeSet<>(),
+            0,
+            new TreeMap<>(newCount == 0 ? Map.of() : Map.of("other", newCount)),
+            new TreeMap<>(Map.of("other", oldCount)),
+            new TreeSet<>(),
+            new TreeSet<>(Set.of("other")));
+    runRounds(index -> index == 0 ? createBatch(0, blamingCount, Map.of()).addCounts(sameTrace) : PairCounts.createEmpty(null));
     assertThat(decideStatus("other")).isEqualTo(expected);
   }
 

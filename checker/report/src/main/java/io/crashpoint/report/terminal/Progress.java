@@ -34,7 +34,11 @@ public final class Progress implements AutoCloseable {
   }
 
   public void showProgress(CampaignProgress progress) {
-    String violated = Formats.formatNumber(progress.violatingRunCount()) + " violated";
+    long comparisonCount = progress.comparisonRunCount();
+    String violated =
+        Formats.formatNumber(progress.violatingRunCount())
+            + " violated"
+            + (comparisonCount == 0 ? "" : ", " + Formats.formatCount(comparisonCount, "comparison run"));
     long plannedCount = progress.plannedRunCount();
     if (bar != null) {
       boolean shrinking = !progress.findings().stream().allMatch(FindingProgress::confirmed);
