@@ -116,6 +116,9 @@ Now an equal trace only proposes an old signature, and only one with the same ki
 Otherwise it is undecided. It is never blamed, since a rename with a change of timing gives the same picture.
 Comparing whole signatures was rejected: a rename or a reworded message changes any part but the start.
 
+With this rule and the same seeds, that regression exits with 1. The other four pairs with a rename or a rewording, and the fix of the torn tail, keep their status.
+The script without the rename is undecided, since there the regression precedes the old bug in every run and seems to replace it.
+
 ## The time limit
 
 Comparisons used to ignore `--time-limit`. On one machine they now end with it. A search without a run count would use all of that time, so it gets a fifth:

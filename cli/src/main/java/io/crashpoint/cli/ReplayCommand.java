@@ -1,6 +1,5 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.campaign.finding.RerunBudget;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.DiskExport;
@@ -8,6 +7,7 @@ import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.finding.BisectCheck;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RecordingCheck;
+import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.campaign.library.SavedBuilds;
@@ -261,7 +261,8 @@ final class ReplayCommand implements Callable<Integer> {
     if (evidence.outcome().verdict() != Verdict.PASS) {
       return null;
     }
-    var budget = new RerunBudget(RerunBudget.REPLAY_WORK, specification.commandLine().getErr()::println);
+    var budget =
+        new RerunBudget(RerunBudget.REPLAY_WORK, specification.commandLine().getErr()::println);
     // With other snapshots, a finding may rightly not recur on its own build.
     return (snapshotBytes == null
             ? FindingRerun.findRecurrence(build, config, budget)

@@ -2,15 +2,6 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.task.CampaignProgress;
-import io.crashpoint.report.Usage;
-import io.crashpoint.report.CampaignReport;
-import io.crashpoint.campaign.local.LocalCampaign;
-import java.util.function.Consumer;
-import java.util.concurrent.atomic.AtomicReference;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
@@ -18,18 +9,25 @@ import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.campaign.corpus.CorpusFile;
 import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.campaign.remote.FleetCampaign;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.report.Usage;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
+import io.crashpoint.task.CampaignProgress;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -38,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** check --against, on builds of the Raft library. */
 @Tag("long")
@@ -228,7 +228,8 @@ class GateIT {
   void aRunThatAlsoReachesAnOldBugDoesNotClearARegression() throws IOException {
     // Attribution gives a run that ends at the old bug the cause of the earlier crash window.
     String oldBug = "reported-2/snapshot-without-segment-refused";
-    launcher.writeFile("campaign.yaml", 
+    launcher.writeFile(
+        "campaign.yaml",
         """
         runs: 20
         cluster: {voters: 3}
@@ -238,8 +239,8 @@ class GateIT {
         """);
 
     runGate(
-            Launcher.buildMutant(oldBug, "reported-4/log-behind-snapshot-treated-as-damage"),
-            Launcher.buildMutant(oldBug));
+        Launcher.buildMutant(oldBug, "reported-4/log-behind-snapshot-treated-as-damage"),
+        Launcher.buildMutant(oldBug));
 
     assertThat(listFindings("gate"))
         .filteredOn(line -> line.contains("crash-window after rename of snapshot"))
@@ -252,7 +253,8 @@ class GateIT {
   void aBugOfTheOldBuildCatchesNoCanary(boolean hasOwnBug, int status, String expectedDetail)
       throws IOException {
     Path oldJar = Launcher.buildMutant(OLD_BUG);
-    Path canary = Launcher.buildMutant(OLD_BUG, hasOwnBug ? NEW_BUG : "legal/leader-steps-down-late");
+    Path canary =
+        Launcher.buildMutant(OLD_BUG, hasOwnBug ? NEW_BUG : "legal/leader-steps-down-late");
     launcher.writeFile("campaign.yaml", CAMPAIGN + "require: {canary: " + canary + "}");
 
     assertThat(runGate(oldJar, oldJar).assertStatus(status).output()).contains(expectedDetail);
@@ -300,7 +302,8 @@ class GateIT {
   @Test
   void blamesASettingThatTheOldBuildLacks() throws IOException {
     launcher.writeFile(
-        "campaign.yaml", "runs: 4\nstrategy: random\nlibrary: {lock_file: true}\nsteps: [{write: 1}, {crash: B}, {restart: B}]\n");
+        "campaign.yaml",
+        "runs: 4\nstrategy: random\nlibrary: {lock_file: true}\nsteps: [{write: 1}, {crash: B}, {restart: B}]\n");
     Path target = RaftVariantBundle.createBundle(directory, NewSettingTarget.class);
 
     launcher

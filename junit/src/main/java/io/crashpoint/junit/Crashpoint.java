@@ -1,10 +1,10 @@
 package io.crashpoint.junit;
 
-import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
 import io.crashpoint.campaign.finding.FindingRerun;
+import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.LibraryProperties;
@@ -102,7 +102,8 @@ public final class Crashpoint implements AutoCloseable {
     return checkCampaign(
         ConfigReader.read(configFile),
         configFile,
-        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)), null);
+        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)),
+        null);
   }
 
   /**
@@ -115,11 +116,15 @@ public final class Crashpoint implements AutoCloseable {
     return checkCampaign(
         ConfigReader.read(configFile),
         configFile,
-        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)), baselineDirectory);
+        Gate.locateOldBundle(build.bundle(), List.of(oldBuild)),
+        baselineDirectory);
   }
 
   private CampaignTotals checkCampaign(
-      CampaignConfig config, @Nullable Path configFile, @Nullable TargetBundle oldBundle, @Nullable Path baselineDirectory)
+      CampaignConfig config,
+      @Nullable Path configFile,
+      @Nullable TargetBundle oldBundle,
+      @Nullable Path baselineDirectory)
       throws IOException, InterruptedException {
     CampaignRequest request =
         new CampaignRequest(
@@ -181,7 +186,8 @@ public final class Crashpoint implements AutoCloseable {
     if (outcome.verdict() != Verdict.PASS) {
       throw new IllegalStateException(file + " is undecided: " + outcome.message());
     }
-    FindingRerun.Recurrence recurrence = FindingRerun.findRecurrence(build, config, RerunBudget.createUnlimited()).orElse(null);
+    FindingRerun.Recurrence recurrence =
+        FindingRerun.findRecurrence(build, config, RerunBudget.createUnlimited()).orElse(null);
     if (recurrence == null) {
       return outcome;
     }

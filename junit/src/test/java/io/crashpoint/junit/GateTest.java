@@ -57,7 +57,8 @@ class GateTest {
         "{\"version\": 1, \"target\": \"bundle\", \"findings\": [{\"id\": \"earlier\"}]}");
     // This campaign cannot find the bug itself.
     Path idle =
-        Files.writeString(directory.resolve("idle.yaml"), "runs: 1\nstrategy: random\nsteps: [{write: 1}]\n");
+        Files.writeString(
+            directory.resolve("idle.yaml"), "runs: 1\nstrategy: random\nsteps: [{write: 1}]\n");
 
     crashpoint.checkAgainst(idle, oldBuild);
     assertThatThrownBy(() -> crashpoint.checkAgainstWithBaseline(idle, night, oldBuild))

@@ -1,10 +1,7 @@
 package io.crashpoint.campaign;
 
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Set;
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -29,7 +26,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The file in which a campaign leaves the history of all earlier ones to the next. */
 final class HistoryFile {
@@ -143,7 +143,9 @@ final class HistoryFile {
     long lastNumber = 0;
     for (Night night : content.nights()) {
       if (night.number() <= lastNumber) {
-        throw createError(file, "expected a night with a number above " + lastNumber + ", but found " + night.number());
+        throw createError(
+            file,
+            "expected a night with a number above " + lastNumber + ", but found " + night.number());
       }
       lastNumber = night.number();
     }
@@ -154,7 +156,14 @@ final class HistoryFile {
         throw createError(file, "the finding " + id + " is listed twice");
       }
       if (finding.last().number() > lastNumber) {
-        throw createError(file, "the finding " + id + " has the night " + finding.last().number() + ", but the nights end at " + lastNumber);
+        throw createError(
+            file,
+            "the finding "
+                + id
+                + " has the night "
+                + finding.last().number()
+                + ", but the nights end at "
+                + lastNumber);
       }
     }
   }

@@ -28,6 +28,14 @@ public record CampaignProgress(
       long undecidedRunCount,
       long recoveredStateCount,
       List<FindingProgress> findings) {
-    this(runCount, plannedRunCount, fullSizeRunCount, violatingRunCount, undecidedRunCount, recoveredStateCount, 0, findings);
+    this(
+        runCount,
+        plannedRunCount,
+        fullSizeRunCount,
+        violatingRunCount,
+        undecidedRunCount,
+        recoveredStateCount,
+        0,
+        findings);
   }
 }

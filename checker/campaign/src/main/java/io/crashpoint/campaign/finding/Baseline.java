@@ -20,16 +20,21 @@ import org.jspecify.annotations.Nullable;
  * @param changedMethods the methods with a line that the baseline's build did not have
  */
 public record Baseline(List<FindingFile> findings, SortedSet<String> changedMethods) {
-  /** Reads the output directory {@code directory}, unless it is null. It must be of {@code target}, unless that is null. */
+  /**
+   * Reads the output directory {@code directory}, unless it is null. It must be of {@code target},
+   * unless that is null.
+   */
   public static Baseline readBaseline(
-      TargetBundle bundle, @Nullable String target, @Nullable Path directory, List<FindingFile> savedFindings)
+      TargetBundle bundle,
+      @Nullable String target,
+      @Nullable Path directory,
+      List<FindingFile> savedFindings)
       throws IOException {
     if (directory == null) {
       return new Baseline(savedFindings, new TreeSet<>());
     }
     return new Baseline(
-        Stream.concat(
-                FindingFile.readBaseline(directory, target).stream(), savedFindings.stream())
+        Stream.concat(FindingFile.readBaseline(directory, target).stream(), savedFindings.stream())
             .toList(),
         ChangedCode.listChangedMethods(bundle, ChangedCode.readHashes(directory)));
   }

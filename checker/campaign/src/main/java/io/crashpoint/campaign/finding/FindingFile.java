@@ -53,7 +53,8 @@ public record FindingFile(String path, String id, String group, String text, boo
 
   /**
    * Reads the findings that the summary in the output directory {@code baseline} lists, and its
-   * earlier findings that are not fixed, unless the user has deleted their files. A null {@code target} accepts the baseline of any target.
+   * earlier findings that are not fixed, unless the user has deleted their files. A null {@code
+   * target} accepts the baseline of any target.
    */
   static List<FindingFile> readBaseline(Path baseline, @Nullable String target) {
     Path summaryFile = FileManifest.locateFile(baseline, "summary.json");

@@ -1,6 +1,5 @@
 package io.crashpoint.campaign.finding;
 
-import io.crashpoint.simulator.RunStarts;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
@@ -15,6 +14,7 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.RunStarts;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
@@ -127,7 +127,8 @@ public final class FindingRerun {
    * For a {@code config} whose own scenario passes, returns a run with another timing that shows
    * its finding, or else why that pass is no fix. Returns nothing if the pass stands.
    */
-  public static Optional<Recurrence> findRecurrence(Build build, CampaignConfig config, RerunBudget budget) {
+  public static Optional<Recurrence> findRecurrence(
+      Build build, CampaignConfig config, RerunBudget budget) {
     try (RunStarts unused = new RunStarts(budget::countRun)) {
       return Optional.ofNullable(config.finding().get("id"))
           .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
@@ -148,7 +149,8 @@ public final class FindingRerun {
   private Optional<Recurrence> findUndecidedRecurrence() {
     if (undecidedStall != null) {
       return Optional.of(
-          new Recurrence("the file's own run passes, but with another timing " + undecidedStall, null));
+          new Recurrence(
+              "the file's own run passes, but with another timing " + undecidedStall, null));
     }
     return budget.isExhausted() && !variants.hasMinimumCount()
         ? Optional.of(new Recurrence(budget.describeExhaustion(), null))

@@ -32,12 +32,20 @@ public record PairCounts(
     int discardedCount,
     SortedMap<String, Integer> newCountsById,
     SortedMap<String, Integer> oldCountsById,
-    SortedSet<String> similarIds, SortedSet<String> sameTraceIds) {
+    SortedSet<String> similarIds,
+    SortedSet<String> sameTraceIds) {
 
   /** Returns the counts of no run. */
   public static PairCounts createEmpty(@Nullable String oldEvidence) {
     return new PairCounts(
-        oldEvidence, 0, new TreeSet<>(), 0, new TreeMap<>(), new TreeMap<>(), new TreeSet<>(), new TreeSet<>());
+        oldEvidence,
+        0,
+        new TreeSet<>(),
+        0,
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeSet<>(),
+        new TreeSet<>());
   }
 
   /** The order of additions does not change the result. */
@@ -53,7 +61,8 @@ public record PairCounts(
         discardedCount + other.discardedCount,
         sumCounts(newCountsById, other.newCountsById),
         sumCounts(oldCountsById, other.oldCountsById),
-        createUnion(similarIds, other.similarIds), createUnion(sameTraceIds, other.sameTraceIds));
+        createUnion(similarIds, other.similarIds),
+        createUnion(sameTraceIds, other.sameTraceIds));
   }
 
   private static <T> SortedSet<T> createUnion(Set<T> first, Set<T> second) {

@@ -119,7 +119,8 @@ public final class PairRunner {
         discardedCount,
         newCountsById,
         oldCountsById,
-        similarIds, sameTraceIds);
+        similarIds,
+        sameTraceIds);
   }
 
   /** Each variant has its faults at the storage calls of its own build. */

@@ -1,7 +1,5 @@
 package io.crashpoint.campaign.task;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
 import io.crashpoint.campaign.finding.FindingRerun;
@@ -29,9 +27,11 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -1,23 +1,23 @@
 package io.crashpoint.campaign.task;
 
-import io.crashpoint.explorer.plan.SearchSummary;
-import java.util.Comparator;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.Canary;
 import io.crashpoint.explorer.plan.SearchPlan;
+import io.crashpoint.explorer.plan.SearchSummary;
 import io.crashpoint.explorer.plan.SearchTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.Formats;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the canary until its first violation that is neither muted nor one of a gate's old build. One task is open at a time,
- * since an early one usually catches it.
+ * Searches the canary until its first violation that is neither muted nor one of a gate's old
+ * build. One task is open at a time, since an early one usually catches it.
  */
 final class CanarySearch {
   /** Above those of triage and below those of searches, which would delay each task in turn. */
@@ -63,7 +63,8 @@ final class CanarySearch {
     List<String> ignoredIds =
         plan.getTotals().getFindingGroups().stream().map(FindingGroup::id).toList();
     return List.of(
-        new NumberedTask(FIRST_TASK_ID + task.index(), new CampaignTask.CheckCanary(task, ignoredIds), null));
+        new NumberedTask(
+            FIRST_TASK_ID + task.index(), new CampaignTask.CheckCanary(task, ignoredIds), null));
   }
 
   private Check createCheck(CampaignInputs inputs, String name, SearchSummary lastSummary) {

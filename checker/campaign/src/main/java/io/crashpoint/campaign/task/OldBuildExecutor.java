@@ -1,8 +1,7 @@
 package io.crashpoint.campaign.task;
 
-import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.campaign.Canary;
 import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.Canary;
 import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.gate.PairCounts;
 import io.crashpoint.campaign.gate.PairRunner;
@@ -10,6 +9,7 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.RunFinding;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -60,10 +60,13 @@ final class OldBuildExecutor implements AutoCloseable {
 
   private boolean replayExamples(PairRunner runner, CampaignTask.Shrink task) {
     return task.group().examples().stream()
-        .anyMatch(example -> runner.replayOnOld(formatExample(task, example), example.traceDigest()));
+        .anyMatch(
+            example -> runner.replayOnOld(formatExample(task, example), example.traceDigest()));
   }
 
-  /** Returns whether the old build may have {@code finding} of the search of {@code canaryBuild}. */
+  /**
+   * Returns whether the old build may have {@code finding} of the search of {@code canaryBuild}.
+   */
   boolean hasCanaryFinding(Build canaryBuild, RunFinding finding) {
     if (gate.knownIds().contains(finding.id())) {
       return true;

@@ -23,7 +23,14 @@ class FindingComparisonTest {
     SortedSet<Long> digests = new TreeSet<>();
     LongStream.range(0, blamingCount).forEach(index -> digests.add(100L * batchIndex + index));
     return new PairCounts(
-        null, 32, digests, 0, new TreeMap<>(), new TreeMap<>(old), new TreeSet<>(), new TreeSet<>());
+        null,
+        32,
+        digests,
+        0,
+        new TreeMap<>(),
+        new TreeMap<>(old),
+        new TreeSet<>(),
+        new TreeSet<>());
   }
 
   /** Returns the number of batches. */
@@ -90,7 +97,8 @@ class FindingComparisonTest {
             0,
             new TreeMap<>(Map.of("other", newCount)),
             new TreeMap<>(Map.of("other", 2)),
-            new TreeSet<>(Set.of("other")), new TreeSet<>());
+            new TreeSet<>(Set.of("other")),
+            new TreeSet<>());
     runRounds(index -> createBatch(index, 8, Map.of()).addCounts(similar));
     assertThat(decideStatus("other")).isEqualTo(expected);
   }
@@ -115,7 +123,11 @@ class FindingComparisonTest {
             new TreeMap<>(Map.of("other", oldCount)),
             new TreeSet<>(),
             new TreeSet<>(Set.of("other")));
-    runRounds(index -> index == 0 ? createBatch(0, blamingCount, Map.of()).addCounts(sameTrace) : PairCounts.createEmpty(null));
+    runRounds(
+        index ->
+            index == 0
+                ? createBatch(0, blamingCount, Map.of()).addCounts(sameTrace)
+                : PairCounts.createEmpty(null));
     assertThat(decideStatus("other")).isEqualTo(expected);
   }
 

@@ -38,7 +38,9 @@ public final class Progress implements AutoCloseable {
     String violated =
         Formats.formatNumber(progress.violatingRunCount())
             + " violated"
-            + (comparisonCount == 0 ? "" : ", " + Formats.formatCount(comparisonCount, "comparison run"));
+            + (comparisonCount == 0
+                ? ""
+                : ", " + Formats.formatCount(comparisonCount, "comparison run"));
     long plannedCount = progress.plannedRunCount();
     if (bar != null) {
       boolean shrinking = !progress.findings().stream().allMatch(FindingProgress::confirmed);
