@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `BackupRestoreIT.generatedRunsThrottleNoSofaJRaftSnapshotWithALargeCommand`
+- Test: `ThreadedTargetsIT.throttledDownloadThatOutlastsTheTimeoutIsNoStall`
 
 ## Symptom
 
@@ -15,5 +15,7 @@ The adapter sizes `snapshot_throttle` for `snapshot.bytes`, which was 3 KB. The 
 
 ## Fix
 
-The adapter's `getCommandSettings` turns the throttle off for commands above 16 KiB. The restore template writes its large command only
-if that needs no setting, so it no longer does on SOFAJRaft. A profile that sets both itself still gets the stall.
+A wait now continues while some disk keeps growing, by at most the size of the largest disk (`DiskGrowth`). A download that restarts never exceeds its
+earlier size, and so is still a stall. So is a throttled download that is held in memory.
+
+The first fix turned the throttle off beside large commands. That only avoided the schedule, and left the false alarm to every other library with a throttle.

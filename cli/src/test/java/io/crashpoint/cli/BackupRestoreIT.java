@@ -3,19 +3,13 @@ package io.crashpoint.cli;
 import static io.crashpoint.cli.ScriptRuns.runScript;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.campaign.library.Build;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
-import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -182,26 +176,6 @@ class BackupRestoreIT {
                 .assertStatus(1)
                 .output())
         .contains("backup-lacks-writes");
-  }
-
-  /** The throttle is sized for a state without such a command, whose download would be a stall. */
-  @Test
-  void generatedRunsThrottleNoSofaJRaftSnapshotWithALargeCommand() {
-    try (Build build = ScriptRuns.loadBuild("sofajraft")) {
-      ScenarioFactory factory =
-          new ScenarioFactory(
-              ConfigReader.parse("config.yaml", "faults: {restore_percent: 100}"),
-              build.target().getTarget(),
-              build.id());
-
-      assertThat(
-              IntStream.range(0, 1000)
-                  .mapToObj(index -> factory.createScenario(Schedule.createFresh(0, index)))
-                  .filter(scenario -> "true".equals(scenario.library().get("snapshot_throttle")))
-                  .flatMap(scenario -> scenario.steps().stream()))
-          .anyMatch(Step.Restore.class::isInstance)
-          .noneMatch(step -> step instanceof Step.WriteSized write && write.bytes() > 100_000);
-    }
   }
 
   @Test

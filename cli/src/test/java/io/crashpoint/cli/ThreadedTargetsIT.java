@@ -43,6 +43,19 @@ class ThreadedTargetsIT {
     BUILDS.values().forEach(Build::close);
   }
 
+  @Test
+  void throttledDownloadThatOutlastsTheTimeoutIsNoStall() {
+    String script =
+        """
+        library: {snapshot_throttle: true}, snapshot: {bytes: 1KB, chunk_bytes: 1KiB},
+        steps: [{elect: A}, {isolate: B}, {write_sized: 900KB}, {snapshot: [A, C]}, {write: 1},
+          {snapshot: [A, C]}, {heal: B}]
+        """;
+    try (Build build = ScriptRuns.loadBuild("sofajraft")) {
+      assertThat(ScriptRuns.runScript(build, script).verdict()).isEqualTo(Verdict.PASS);
+    }
+  }
+
   /** With this seed, a consumer spins on an entry that a preempted thread has not published. */
   @Test
   void busyWaitInSofaJraftsQueueEnds() {

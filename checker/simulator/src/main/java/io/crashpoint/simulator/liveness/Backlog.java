@@ -1,11 +1,14 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
+import java.util.List;
 
 /**
- * The commands that existed when a wait began. A cluster that still appends, syncs or applies them
- * is slow, and not stalled. Their number is finite, so the wait still ends.
+ * The commands that existed when a wait began. A cluster that still appends, syncs or applies them,
+ * or still downloads a snapshot of them, is slow and not stalled. Their number is finite, so the
+ * wait still ends.
  */
 final class Backlog {
 
@@ -13,6 +16,11 @@ final class Backlog {
   private final ProgressTracker progress;
   private final long lastIndex;
   private final long windowMicros;
+  private final DiskGrowth diskGrowth = new DiskGrowth();
+
+  /** Most waits end early, and need not pay for measuring the disks. */
+  private final long diskSamplingStartMicros;
+
   private long indexSum;
   private long windowEndMicros;
 
@@ -22,11 +30,14 @@ final class Backlog {
     this.lastIndex = lastIndex;
     this.progress = progress;
     indexSum = progress.sumIndexes(lastIndex);
+    diskSamplingStartMicros = context.queue().getNowMicros() + 2 * windowMicros;
   }
 
-  void sampleProgress() {
+  void sampleProgress(List<ClusterNode> nodes) {
     long sum = progress.sumIndexes(lastIndex);
-    if (sum != indexSum) {
+    boolean downloading =
+        context.queue().getNowMicros() >= diskSamplingStartMicros && diskGrowth.sampleGrowth(nodes);
+    if (sum != indexSum || downloading) {
       indexSum = sum;
       windowEndMicros = context.queue().getNowMicros() + windowMicros;
     }

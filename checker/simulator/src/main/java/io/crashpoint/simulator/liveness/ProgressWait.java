@@ -10,6 +10,7 @@ import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -121,8 +122,9 @@ final class ProgressWait {
             timeoutMicros / 3);
     Runnable poll =
         () -> {
-          group.selectNodes(healthyNodes).forEach(ClusterNode::start);
-          backlog.sampleProgress();
+          List<ClusterNode> nodes = group.selectNodes(healthyNodes);
+          nodes.forEach(ClusterNode::start);
+          backlog.sampleProgress(nodes);
           action.run();
         };
     do {

@@ -6,6 +6,7 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.trace.Event;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +26,7 @@ class BacklogTest {
   private boolean isShrunkByApply(int index) {
     context.queue().advanceTime(WINDOW_MICROS);
     budget.chargeEvent(0, new Event.Applied(index, 1, 1));
-    backlog.sampleProgress();
+    backlog.sampleProgress(List.of());
     return backlog.isShrinking();
   }
 }
