@@ -253,7 +253,7 @@ class ExitStatusIT {
     Path config =
         launcher.writeFile(
             "config.yaml",
-            "strategy: random\ncluster: {voters: 3}\nlibrary: {retained_entries: 100000}\nfaults: {installs: 1, crashes: 0, io_errors: 0, random_steps: 0, voter_changes: 0}");
+            "strategy: random\ncluster: {voters: 3}\nlibrary: {retained_entries: 100000}\nfaults: {installs: 1, crashes: 0, io_errors: 0, random_steps: 0, voter_changes: 0, restore_percent: 0}");
 
     assertThat(launcher.runCommand("check", config, "--runs", 200).assertStatus(3).output())
         .contains("no run reached install", "set faults.installs to 0");

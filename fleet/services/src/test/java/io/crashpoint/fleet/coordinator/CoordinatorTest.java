@@ -93,7 +93,7 @@ final class CoordinatorTest {
   }
 
   @Test
-  void requiresTrustedTlsOffLoopback() {
+  void requiresTrustedTlsOffLoopback() throws Exception {
     assertThatThrownBy(
             () ->
                 new CoordinatorSettings(
@@ -107,11 +107,12 @@ final class CoordinatorTest {
                     null,
                     CHECKER_ID))
         .hasMessageContaining("expected https");
+    new FleetSetup(directory.resolve("other")).createSecrets(List.of("127.0.0.1"));
     CoordinatorClient distrusting =
         new CoordinatorClient(
             List.of(coordinator.getUrl()),
             settings.submitterToken(),
-            directory.resolve("config/store/store.crt"),
+            directory.resolve("other/worker/tls.crt"),
             CHECKER_ID);
     assertThatThrownBy(distrusting::listCampaigns).hasMessageContaining("SSLHandshakeException");
   }
