@@ -30,7 +30,7 @@ I considered cutting a history at a read that overlaps nothing. That is inexact 
 "Every member applies a write" cannot be observed. "Every node answers a read" is false for a server whose followers refuse, and
 empty for one whose followers forward. So each voter must serve in a bare majority. Isolating the leader first takes two rounds with
 three voters, and lets the final reads reach up to three nodes' states. In a profile of 40 runs, the rounds took 15% of the
-samples, and probes 29%.
+samples, and probes 29%. [A blind trial](blind-server-bugs.md) later added reads through each voter.
 
 ## Schedules
 
