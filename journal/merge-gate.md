@@ -119,7 +119,11 @@ Comparing whole signatures was rejected: a rename or a reworded message changes 
 With this rule and the same seeds, that regression exits with 1. The other four pairs with a rename or a rewording, and the fix of the torn tail, keep their status.
 The script without the rename is undecided, since there the regression precedes the old bug in every run and seems to replace it.
 
+Three further pairs ran only with this rule. The reverse of the renamed regression, and the fix of `log-dropped-before-snapshot-durable`, exit with 4.
+That mutant as a regression exits with 3: an old bug in the same crash window ends most of the old build's variants.
+
 ## The time limit
 
 Comparisons used to ignore `--time-limit`. On one machine they now end with it. A search without a run count would use all of that time, so it gets a fifth:
 the search of the old build needs three fifths. The share is derived, not measured. A fleet's clock stops with the search, so its comparisons have no such bound.
+One gate with `--time-limit 60s` on two threads made 80 runs, and blamed a regression after 31 s.
