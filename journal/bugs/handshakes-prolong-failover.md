@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: a benchmark
-- Test: none in CI; `benchmarks/fleet-load` shows it beside other work that oversubscribes the cores four times
+- Test: `HandshakeTest.runsEveryHandshakeAtOnceBecauseOfOpenBug` shows only the suspected cause. `benchmarks/fleet-load` shows the symptom beside other work that oversubscribes the cores four times
 
 ## Symptom
 

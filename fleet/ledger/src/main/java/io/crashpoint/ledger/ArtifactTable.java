@@ -16,9 +16,13 @@ public final class ArtifactTable {
     this.database = database;
   }
 
+  public static boolean isHash(String text) {
+    return text.matches("[0-9a-f]{64}");
+  }
+
   /** Returns {@code hash}; throws {@link IllegalArgumentException} unless it is safe in a path. */
   public static String checkHash(String hash) {
-    if (!hash.matches("[0-9a-f]{64}")) {
+    if (!isHash(hash)) {
       throw new IllegalArgumentException(
           "artifact hash '" + hash + "' is not 64 lowercase hexadecimal digits");
     }

@@ -4,6 +4,7 @@ import io.crashpoint.ledger.ArtifactTable;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,8 +34,11 @@ public final class FileReplicator {
   private final ReplicaPeers peers;
   private final Consumer<Throwable> failureHandler;
 
-  /** By hash, the version up to which a majority keeps a file that this member has pushed. */
-  private final Map<String, Long> pushedVersions = new ConcurrentHashMap<>();
+  /**
+   * By hash, the version up to which a majority keeps a staged file. An entry serves only the one
+   * transaction that follows, because a member may lose its disk before a later one.
+   */
+  private final Map<String, Long> stagedVersions = new ConcurrentHashMap<>();
 
   /** By hash, the version up to which this member has promised to keep a file. */
   private final Map<String, Long> retainedVersions = new HashMap<>();
@@ -65,15 +69,39 @@ public final class FileReplicator {
     synchronized (this) {
       retainedVersions.merge(ArtifactTable.checkHash(hash), retainedVersion, Math::max);
     }
-    files.saveFile(hash, content);
+    saveFile(hash, content);
+  }
+
+  /** A member that cannot write files would still count as a copy of them, so it must stop. */
+  private void saveFile(String hash, InputStream content) throws IOException {
+    try {
+      files.saveFile(hash, content);
+    } catch (HashedFiles.ContentException | ClosedByInterruptException exception) {
+      throw exception;
+    } catch (IOException exception) {
+      failureHandler.accept(exception);
+      throw exception;
+    }
+  }
+
+  /** Pushes a file ahead of its transaction, which then holds no lock during the transfer. */
+  void stageFile(String hash, byte[] content, long version, Leadership leadership)
+      throws IOException, InterruptedException {
+    stagedVersions.put(hash, pushFile(hash, content, version, leadership));
   }
 
   /** Returns once a command that was computed from {@code version} may name the file. */
   void replicateFile(String hash, byte[] content, long version, Leadership leadership)
       throws IOException, InterruptedException {
-    if (pushedVersions.getOrDefault(hash, Long.MIN_VALUE) > version) {
-      return;
+    Long stagedVersion = stagedVersions.remove(hash);
+    if (stagedVersion == null || stagedVersion <= version) {
+      pushFile(hash, content, version, leadership);
     }
+  }
+
+  /** Returns the version up to which a majority keeps the file. */
+  private long pushFile(String hash, byte[] content, long version, Leadership leadership)
+      throws IOException, InterruptedException {
     long retainedVersion = version + RETAINED_VERSION_COUNT;
     BlockingQueue<Optional<Throwable>> answers = new LinkedBlockingQueue<>();
     for (int peerId : membership.listPeerIds()) {
@@ -82,13 +110,7 @@ public final class FileReplicator {
               .pushFile(peerId, hash, content, retainedVersion)
               .whenComplete((result, failure) -> answers.add(Optional.ofNullable(failure)));
     }
-    try {
-      receiveFile(hash, new ByteArrayInputStream(content), retainedVersion);
-    } catch (IOException exception) {
-      // A leader that cannot write would fail every upload, and still keep its leadership.
-      failureHandler.accept(exception);
-      throw exception;
-    }
+    receiveFile(hash, new ByteArrayInputStream(content), retainedVersion);
     int minorityCount = membership.memberCount() / 2;
     int failureCount = 0;
     for (int copyCount = 1; copyCount <= minorityCount; ) {
@@ -106,7 +128,7 @@ public final class FileReplicator {
         throw new IOException("no majority has stored the file " + hash, failure.get());
       }
     }
-    pushedVersions.merge(hash, retainedVersion, Math::max);
+    return retainedVersion;
   }
 
   /** Returns the content of a named file, from a peer if necessary. */
@@ -114,7 +136,7 @@ public final class FileReplicator {
     byte[] content = files.readFile(hash);
     if (content == null) {
       content = peers.fetchFile(hash);
-      files.saveFile(hash, new ByteArrayInputStream(content));
+      saveFile(hash, new ByteArrayInputStream(content));
     }
     return content;
   }
@@ -144,7 +166,7 @@ public final class FileReplicator {
    *     promises of earlier processes.
    */
   void deleteUnnamedFiles(ReplicaState.NamedFiles named, long startVersion) throws IOException {
-    pushedVersions.values().removeIf(version -> version < named.version());
+    stagedVersions.values().removeIf(version -> version < named.version());
     synchronized (this) {
       retainedVersions.values().removeIf(version -> version < named.version());
     }

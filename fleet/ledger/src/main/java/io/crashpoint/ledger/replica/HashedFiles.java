@@ -26,6 +26,15 @@ import org.slf4j.LoggerFactory;
 public final class HashedFiles {
   private static final String TEMPORARY_DIRECTORY = "partial";
 
+  /** The source of a file has failed or sent other content. The directory itself is intact. */
+  static final class ContentException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ContentException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
   private final Path directory;
 
   /** Creates {@code directory} if necessary, and deletes what interrupted writes have left. */
@@ -40,7 +49,7 @@ public final class HashedFiles {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .map(file -> String.valueOf(file.getFileName()))
-          .filter(name -> !name.equals(TEMPORARY_DIRECTORY))
+          .filter(ArtifactTable::isHash)
           .collect(Collectors.toSet());
     }
   }
@@ -64,16 +73,34 @@ public final class HashedFiles {
     try {
       MessageDigest digest = ArtifactTable.createDigest();
       try (OutputStream output = Files.newOutputStream(temporaryFile)) {
-        new DigestInputStream(content, digest).transferTo(output);
+        copyContent(hash, new DigestInputStream(content, digest), output);
       }
       if (!HexFormat.of().formatHex(digest.digest()).equals(hash)) {
-        throw new IOException("the content of the file " + hash + " does not have that hash");
+        throw new ContentException(
+            "the content of the file " + hash + " does not have that hash", null);
       }
       AtomicFiles.syncPath(temporaryFile);
       Files.move(temporaryFile, locateFile(hash), StandardCopyOption.ATOMIC_MOVE);
       AtomicFiles.syncPath(directory);
     } finally {
       Files.deleteIfExists(temporaryFile);
+    }
+  }
+
+  private static void copyContent(String hash, InputStream content, OutputStream output)
+      throws IOException {
+    byte[] buffer = new byte[16 << 10];
+    while (true) {
+      int byteCount;
+      try {
+        byteCount = content.read(buffer);
+      } catch (IOException exception) {
+        throw new ContentException("cannot read the content of the file " + hash, exception);
+      }
+      if (byteCount < 0) {
+        return;
+      }
+      output.write(buffer, 0, byteCount);
     }
   }
 

@@ -207,7 +207,7 @@ public final class ReplicatedDatabase implements Database {
       callLedger(
           () -> {
             Leadership leadership = getLeadership();
-            files.replicateFile(hash, content, queryVersion(), leadership);
+            files.stageFile(hash, content, queryVersion(), leadership);
             return hash;
           });
     }

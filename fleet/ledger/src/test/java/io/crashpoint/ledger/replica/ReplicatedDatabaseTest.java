@@ -7,12 +7,15 @@ import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.ArtifactTable;
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.LedgerException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -178,6 +181,112 @@ final class ReplicatedDatabaseTest {
 
     assertThat(listItems(replicas.startMembers()))
         .containsExactly(createLargeContent(1), createLargeContent(2));
+  }
+
+  /** The first upload ends before its row, and the only other copy is then lost with a disk. */
+  @Test
+  void repeatedUploadReachesMajorityAgain() throws Exception {
+    byte[] content = createLargeContent(1);
+    String hash = ArtifactTable.computeHash(content);
+    replicas.fileFaultIds.add(otherFollowerId);
+    leader.stageValue(hash, content);
+    replicas.stopMember(followerId);
+    PrivateDirectories.createEmptyDirectory(replicas.getDirectory(followerId));
+    replicas.startMembers();
+    replicas.waitUntilReady(followerId);
+
+    leader.stageValue(hash, content);
+    saveItem(leader, 1, content);
+    replicas.stopMember(leaderId);
+    assertThat(listItems(replicas.waitForLeader())).containsExactly(content);
+  }
+
+  @Test
+  void repeatedTransactionPushesItsFileAgain() throws Exception {
+    String hash = saveItem(leader, 1, createLargeContent(1));
+    Files.delete(replicas.getMember(followerId).getFileReplicator().getFiles().locateFile(hash));
+    saveItem(leader, 2, createLargeContent(1));
+    assertThat(hasFile(followerId, hash)).isTrue();
+  }
+
+  @Test
+  void followerFailsIfItCannotWritePushedOrFetchedFile() throws Exception {
+    for (int memberId : List.of(followerId, otherFollowerId)) {
+      Files.delete(replicas.getDirectory(memberId).resolve("files/partial"));
+    }
+    assertThatThrownBy(() -> saveItem(leader, 1, createLargeContent(1)))
+        .hasMessageContaining("no majority has stored the file");
+    assertThat(replicas.getMember(followerId).getFailure()).isDone();
+    assertThat(leader.getFailure()).isNotDone();
+
+    replicas.stopMember(followerId);
+    replicas.startMembers();
+    replicas.waitUntilReady(followerId);
+    Files.createDirectory(replicas.getDirectory(otherFollowerId).resolve("files/partial"));
+    Files.delete(replicas.getDirectory(followerId).resolve("files/partial"));
+    replicas.fileFaultIds.add(followerId);
+    String hash = saveItem(leader, 1, createLargeContent(1));
+    ReplicatedDatabase follower = replicas.getMember(followerId);
+    assertThat(follower.getFailure()).isNotDone();
+    assertThatThrownBy(() -> follower.getFileReplicator().loadFile(hash))
+        .isInstanceOf(IOException.class);
+    assertThat(follower.getFailure()).isDone();
+  }
+
+  @Test
+  void interruptedOrWrongPushIsNoFailureOfFollower() throws Exception {
+    ReplicatedDatabase follower = replicas.getMember(followerId);
+    String hash = ArtifactTable.computeHash(createLargeContent(1));
+    InputStream closedInput = InputStream.nullInputStream();
+    closedInput.close();
+    for (InputStream input : List.of(closedInput, InputStream.nullInputStream())) {
+      assertThatThrownBy(() -> follower.getFileReplicator().receiveFile(hash, input, 0))
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(follower.getFailure()).isNotDone();
+    assertThat(hasFile(followerId, hash)).isFalse();
+  }
+
+  /** An interrupted rsync leaves such a name, and a mount point has lost+found. */
+  @Test
+  void ignoresForeignNamesInFileDirectory() throws Exception {
+    String hash = saveItem(leader, 1, createLargeContent(1));
+    Path fileDirectory = replicas.getDirectory(leaderId).resolve("files");
+    Files.createFile(fileDirectory.resolve("." + hash + ".Xq3zLm"));
+    Files.createDirectory(fileDirectory.resolve("lost+found"));
+    leader.writeBackup(OutputStream.nullOutputStream());
+    leader
+        .getFileReplicator()
+        .deleteUnnamedFiles(new ReplicaState.NamedFiles(5_000, Set.of(hash)), 0);
+    replicas.close();
+    try (TestReplicas restored = new TestReplicas(directory.resolve("restored"), 1)) {
+      restored.getBackups().restoreDirectories(List.of(replicas.getDirectory(leaderId)));
+      assertThat(listItems(restored.startMembers())).containsExactly(createLargeContent(1));
+    }
+  }
+
+  @Test
+  void fiveReplicasNeedThreeCopiesAndSurviveTwoLostDisks() throws Exception {
+    try (TestReplicas cluster = new TestReplicas(directory.resolve("five"), 5)) {
+      cluster.getBackups().formatDirectories();
+      ReplicatedDatabase firstLeader = cluster.startMembers();
+      executeUpdate(firstLeader, "CREATE TABLE item (id INTEGER PRIMARY KEY, content BYTEA)");
+      for (int memberId = 0; memberId < 5; memberId++) {
+        cluster.waitUntilReady(memberId);
+      }
+      List<Integer> peerIds = firstLeader.getMembership().listPeerIds();
+      cluster.fileFaultIds.addAll(peerIds.subList(1, 4));
+      assertThatThrownBy(() -> saveItem(firstLeader, 1, createLargeContent(1)))
+          .hasMessageContaining("no majority has stored the file");
+      cluster.fileFaultIds.remove(peerIds.get(1));
+      saveItem(firstLeader, 2, createLargeContent(2));
+
+      for (int memberId : List.of(firstLeader.getMembership().memberId(), peerIds.get(0))) {
+        cluster.stopMember(memberId);
+        PrivateDirectories.createEmptyDirectory(cluster.getDirectory(memberId));
+      }
+      assertThat(listItems(cluster.startMembers())).containsExactly(createLargeContent(2));
+    }
   }
 
   @Test
