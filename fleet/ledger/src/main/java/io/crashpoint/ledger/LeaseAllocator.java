@@ -95,6 +95,8 @@ final class LeaseAllocator {
             MAX_LEASE_COUNT,
             changedTasks.size()
                 + freeSessions.stream().mapToLong(WorkerSession::countFreeThreads).sum());
+    // By campaign id. Searching freeSessions for each lease would be quadratic on an idle fleet.
+    Map<String, Set<WorkerSession>> warmSessions = new HashMap<>();
     List<RunningCampaign> candidates = new ArrayList<>(campaigns);
     Comparator<RunningCampaign> leaseOrder =
         Comparator.comparing(this::isInBackoff)
@@ -107,7 +109,14 @@ final class LeaseAllocator {
                 campaign -> campaign.isMergeCheck() ? 0 : campaign.schedule.leasedAt);
     while (changedTasks.size() < maxCount && !candidates.isEmpty()) {
       RunningCampaign campaign = Collections.min(candidates, leaseOrder);
-      List<WorkerSession> suitableSessions = listSuitableWorkers(campaign, freeSessions, pass);
+      Set<WorkerSession> pool = freeSessions;
+      if (pass == Pass.WARM && !campaign.mergeQueued) {
+        pool =
+            campaign.leasedCount >= campaign.targetCount
+                ? Set.of()
+                : warmSessions.computeIfAbsent(campaign.id, id -> selectWarmSessions(id, freeSessions));
+      }
+      List<WorkerSession> suitableSessions = listSuitableWorkers(campaign, pool, pass);
       OpenTask task = suitableSessions.isEmpty() ? null : takeTask(campaign, maxCount);
       if (task == null) {
         candidates.remove(campaign);
@@ -117,11 +126,22 @@ final class LeaseAllocator {
       WorkerSession session = chooseWorker(campaign, task, suitableSessions);
       if (session != null) {
         grantLease(campaign, task, session);
-        freeSessions.remove(session);
-        if (session.countFreeThreads() > 0) {
-          freeSessions.add(session);
-        }
+        requeueSession(session, freeSessions);
+        warmSessions.values().forEach(warm -> requeueSession(session, warm));
       }
+    }
+  }
+
+  private static Set<WorkerSession> selectWarmSessions(String campaignId, Set<WorkerSession> sessions) {
+    return sessions.stream()
+        .filter(session -> session.hasOpened(campaignId))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  /** Moves {@code session} to the end of {@code sessions}, or removes it if it has no free thread. */
+  private static void requeueSession(WorkerSession session, Set<WorkerSession> sessions) {
+    if (sessions.remove(session) && session.countFreeThreads() > 0) {
+      sessions.add(session);
     }
   }
 
@@ -163,14 +183,11 @@ final class LeaseAllocator {
 
   private List<WorkerSession> listSuitableWorkers(
       RunningCampaign campaign, Set<WorkerSession> freeSessions, Pass pass) {
-    boolean onlyWarm = pass == Pass.WARM && !campaign.mergeQueued;
     if ((pass == Pass.WARM && isInBackoff(campaign))
-        || (onlyWarm && campaign.leasedCount >= campaign.targetCount)
         || (campaign.queuedCount == 0 && !campaign.hasSeries())) {
       return List.of();
     }
     return freeSessions.stream()
-        .filter(session -> !onlyWarm || session.hasOpened(campaign.id))
         .filter(
             session ->
                 countHealthyWorkers(campaign) <= 0
