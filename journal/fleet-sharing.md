@@ -45,3 +45,19 @@ Teams are protected from each other's mistakes, not from each other's intent: a 
 
 The totals are columns of the team's row, and one statement in each cycle adds to them. Counters in the coordinators would be lost
 in a failover. Sums over the campaigns would fall when one is pruned.
+
+## Measurements
+
+`benchmarks/fleet-sharing/run` submits forty checks at once during a night. After 10 s it kills a coordinator and replaces a tenth of the workers.
+It has 200 sleeping workers, checks of 10,000 runs at 24 ms, and 3 s for each load of a campaign. That is the load of 50,000 runs on 1,000 workers.
+The two versions ran alternately, on three cores of an overloaded machine.
+
+| Version | First verdict, s | Median, s | Worst, s | The night's share | Loads |
+|---|---|---|---|---|---|
+| 0.4.0, three coordinators on SQLite | 96, 97, 87 | 104, 104, 101 | 106, 107, 104 | 1% | 3,315 to 3,582 |
+| 0.5.0, replicated, the leader killed | 27, 20, 19 | 53, 54, 53 | 88, 89, 90 | 23% to 25% | 1,078 to 1,108 |
+
+The goal was half the median; the result is 51%. The checks hold 9,600 s of work, which takes the 160 workers that the night leaves
+60 s, before any load or fault. The gains of the queue, the width and the first pass were not measured separately, and all checks belonged to one team.
+
+The first version of the first pass searched all free workers for each lease, which is quadratic on an idle fleet. It now selects each campaign's workers once in a cycle.

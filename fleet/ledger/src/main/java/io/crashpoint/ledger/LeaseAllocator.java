@@ -114,7 +114,8 @@ final class LeaseAllocator {
         pool =
             campaign.leasedCount >= campaign.targetCount
                 ? Set.of()
-                : warmSessions.computeIfAbsent(campaign.id, id -> selectWarmSessions(id, freeSessions));
+                : warmSessions.computeIfAbsent(
+                    campaign.id, id -> selectWarmSessions(id, freeSessions));
       }
       List<WorkerSession> suitableSessions = listSuitableWorkers(campaign, pool, pass);
       OpenTask task = suitableSessions.isEmpty() ? null : takeTask(campaign, maxCount);
@@ -132,13 +133,16 @@ final class LeaseAllocator {
     }
   }
 
-  private static Set<WorkerSession> selectWarmSessions(String campaignId, Set<WorkerSession> sessions) {
+  private static Set<WorkerSession> selectWarmSessions(
+      String campaignId, Set<WorkerSession> sessions) {
     return sessions.stream()
         .filter(session -> session.hasOpened(campaignId))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  /** Moves {@code session} to the end of {@code sessions}, or removes it if it has no free thread. */
+  /**
+   * Moves {@code session} to the end of {@code sessions}, or removes it if it has no free thread.
+   */
   private static void requeueSession(WorkerSession session, Set<WorkerSession> sessions) {
     if (sessions.remove(session) && session.countFreeThreads() > 0) {
       sessions.add(session);
