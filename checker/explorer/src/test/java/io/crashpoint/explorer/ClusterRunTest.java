@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.explorer.workload.ListWorkload;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
@@ -17,21 +16,15 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.TargetNode;
-import io.crashpoint.target.workload.Workload;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,24 +149,7 @@ class ClusterRunTest {
   @ParameterizedTest
   @ValueSource(classes = {ListWorkload.class, ListWorkload.WithFiles.class})
   void growthOfAWorkloadIsNoLeak(Class<?> workload) throws IOException {
-    Path jar = directory.resolve("workload.jar");
-    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
-      output.putNextEntry(new ZipEntry("META-INF/services/" + Workload.class.getName()));
-      output.write(workload.getName().getBytes(StandardCharsets.UTF_8));
-      for (Class<?> member : workload.getNestMembers()) {
-        String name = member.getName().replace('.', '/') + ".class";
-        output.putNextEntry(new ZipEntry(name));
-        try (InputStream classFile = member.getResourceAsStream("/" + name)) {
-          classFile.transferTo(output);
-        }
-      }
-    }
-    TargetBundle raft = TestTargets.BUNDLE;
-
-    try (LoadedTarget target =
-        LoadedTarget.load(
-            new TargetBundle(
-                "raft", List.of(raft.adapterJars().get(0), jar), raft.libraryJars(), List.of()))) {
+    try (LoadedTarget target = TestTargets.loadWorkload(workload, directory)) {
       RunOutcome outcome =
           runScript(target, "steps: [{elect: A}, start_cycle, {write: 2}, {repeat_cycle: 2}]");
       assertThat(outcome.verdict())

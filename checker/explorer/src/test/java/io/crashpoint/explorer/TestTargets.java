@@ -14,15 +14,20 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.TargetNode;
+import io.crashpoint.target.workload.Workload;
 import io.crashpoint.targets.raft.RaftTarget;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URISyntaxException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.spi.ToolProvider;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 
 /** The Raft library, alone or with a storage bug beside it. */
 public final class TestTargets {
@@ -71,6 +76,25 @@ public final class TestTargets {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
     }
+  }
+
+  /** Loads the library with {@code workload}, whose jar is written into {@code directory}. */
+  public static LoadedTarget loadWorkload(Class<?> workload, Path directory) throws IOException {
+    Path jar = directory.resolve("workload.jar");
+    try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
+      output.putNextEntry(new ZipEntry("META-INF/services/" + Workload.class.getName()));
+      output.write(workload.getName().getBytes(StandardCharsets.UTF_8));
+      for (Class<?> member : workload.getNestMembers()) {
+        String name = member.getName().replace('.', '/') + ".class";
+        output.putNextEntry(new ZipEntry(name));
+        try (InputStream classFile = member.getResourceAsStream("/" + name)) {
+          classFile.transferTo(output);
+        }
+      }
+    }
+    return LoadedTarget.load(
+        new TargetBundle(
+            "raft", List.of(BUNDLE.adapterJars().get(0), jar), BUNDLE.libraryJars(), List.of()));
   }
 
   public static RunExecutor createExecutor(LoadedTarget target, String config) {

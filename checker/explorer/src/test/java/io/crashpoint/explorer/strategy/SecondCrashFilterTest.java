@@ -10,7 +10,10 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SharedRecoveries;
+import io.crashpoint.explorer.TestTargets;
+import io.crashpoint.explorer.workload.ListWorkload;
 import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.FaultKind;
@@ -30,10 +33,12 @@ import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.RunPosition;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -132,6 +137,24 @@ class SecondCrashFilterTest {
     assertThat(filter.addSecondCrash(replaceFlushedIndex(3), KILL)).isTrue();
   }
 
+  /** The state is in memory, so it opens below any flushed index. */
+  @Test
+  void recoveryAloneReplacesNoRunIfTheWorkloadLostItsFlush(@TempDir Path directory)
+      throws IOException {
+    try (LoadedTarget target = TestTargets.loadWorkload(ListWorkload.class, directory)) {
+      Scenario workloadScenario =
+          createExecutor(target, CONFIG)
+              .getScenarioFactory()
+              .createScenario(Schedule.createFresh(0, 1));
+      runScenario(target, workloadScenario, point -> {});
+      SecondCrashFilter filter = new SecondCrashFilter(workloadScenario, new SharedRecoveries());
+      filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
+
+      assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isFalse();
+      assertThat(filter.addSecondCrash(replaceFlushedIndex(3), KILL)).isTrue();
+    }
+  }
+
   private CapturedCrashPoint replaceFlushedIndex(long flushedIndex) {
     CapturedCrashPoint point = points.get(0);
     return new CapturedCrashPoint(
@@ -142,7 +165,7 @@ class SecondCrashFilterTest {
         point.roles(),
         point.validator(),
         point.obligation(),
-        new WorkloadObligation(null, 1, flushedIndex),
+        new WorkloadObligation(point.workload().history(), 1, flushedIndex),
         point.storageSiteIndex(),
         point.nextSetup(),
         point.time());
@@ -183,9 +206,14 @@ class SecondCrashFilterTest {
   }
 
   private void runScenario(Consumer<CrashPoint> pointListener) {
+    runScenario(CORRECT, scenario, pointListener);
+  }
+
+  private void runScenario(
+      LoadedTarget target, Scenario script, Consumer<CrashPoint> pointListener) {
     Simulation.runScenario(
-        CORRECT,
-        scenario,
+        target,
+        script,
         new RunListener() {
           @Override
           public void onCrashPoint(CrashPoint point) {
