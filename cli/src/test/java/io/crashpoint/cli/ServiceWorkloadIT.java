@@ -155,6 +155,15 @@ class ServiceWorkloadIT {
     }
   }
 
+  /** A state has a session for each client, so each digest would cost as much as the burst. */
+  @Test
+  void burstCreatesABoundedNumberOfClients() throws IOException {
+    Edit edit = new Edit("countReservedItems() > CAPACITY) {", "sequencesByClient.size() > 200) {");
+
+    assertPass(
+        runSteps("raft", "{elect: A}, {burst: {count: 1000, nodes: A}}, {write: 20}", FIX, edit));
+  }
+
   @Test
   void reportsInvariantOfState() throws IOException {
     Edit edit = new Edit("countReservedItems() + amount > CAPACITY", "amount > CAPACITY");

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,9 @@ final class ServiceClients {
 
   /** Idle clients beyond the concurrent ones, so that other commands precede a retry. */
   private static final int SPARE_CLIENT_COUNT = 3;
+
+  /** A state keeps data for each client, and its digest is computed after each command. */
+  private static final int MAX_OPEN_ATTEMPT_COUNT = 64;
 
   /** One command or query, over all of its attempts. */
   private static final class Request {
@@ -69,9 +74,9 @@ final class ServiceClients {
   private final Map<Long, Request> commandsByCallId = new HashMap<>();
 
   /** The attempts that have neither a result nor a timeout yet. */
-  private final Map<Long, Attempt> openCommandsByCallId = new HashMap<>();
+  private final NavigableMap<Long, Attempt> openCommandsByCallId = new TreeMap<>();
 
-  private final Map<Long, Attempt> openQueriesByCallId = new HashMap<>();
+  private final NavigableMap<Long, Attempt> openQueriesByCallId = new TreeMap<>();
   private long sessionCount;
 
   ServiceClients(
@@ -125,12 +130,21 @@ final class ServiceClients {
 
   private Session takeIdleSession() {
     int candidateCount = (int) context.getSetting(TrafficSettings.CLIENTS) + SPARE_CLIENT_COUNT;
+    expireOldestAttempt(openCommandsByCallId, candidateCount);
+    expireOldestAttempt(openQueriesByCallId, candidateCount);
     if (idleSessions.isEmpty() || sessionCount < candidateCount) {
       return createSession();
     }
     // After a burst there are many, and the latest ones still retry soon.
     int size = idleSessions.size();
     return idleSessions.remove(size - 1 - random.nextInt(Math.min(size, candidateCount)));
+  }
+
+  /** In a burst, the client that has waited longest times out early. */
+  private void expireOldestAttempt(NavigableMap<Long, Attempt> attempts, int candidateCount) {
+    if (attempts.size() >= Math.max(MAX_OPEN_ATTEMPT_COUNT, candidateCount)) {
+      closeAttempt(attempts, attempts.firstKey());
+    }
   }
 
   private Session createSession() {
