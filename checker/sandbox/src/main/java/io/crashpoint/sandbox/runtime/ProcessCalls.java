@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces the calls that inspect or end the process. */
 public final class ProcessCalls {
+  /** Precedes the status in the message of the error that replaces an exit. */
+  public static final String EXIT_MESSAGE_PREFIX = "the library called exit(";
+
   private static final int PROCESSOR_COUNT = 4;
 
   /** Equals the result of {@code RuntimeMXBean.getPid}. */
@@ -102,7 +105,7 @@ public final class ProcessCalls {
   }
 
   private static void stopNode(int status) {
-    Error error = new Error("the library called exit(" + status + ")");
+    Error error = new Error(EXIT_MESSAGE_PREFIX + status + ")");
     SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null) {
       environment.reportFailure(error);

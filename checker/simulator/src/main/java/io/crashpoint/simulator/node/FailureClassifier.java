@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.node;
 
+import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.sandbox.threads.BlockedThread;
@@ -249,6 +250,9 @@ final class FailureClassifier {
    */
   static String extractWords(Throwable exception, StackTraceElement libraryFrame) {
     String message = exception.getMessage();
+    if (message != null && message.startsWith(ProcessCalls.EXIT_MESSAGE_PREFIX)) {
+      return ": " + message; // A library may exit through one method, with a status for each cause.
+    }
     if (message == null
         || isImplicit(exception)
         || !exception.getStackTrace()[0].equals(libraryFrame)) {

@@ -145,6 +145,15 @@ class FailureClassifierTest {
         .containsExactly(": queue is full", ": write has failed");
   }
 
+  @Test
+  void exitStatusesOfOneMethodHaveDifferentSites() {
+    StackTraceElement libraryFrame = new StackTraceElement("app.Service", "exit", null, 1);
+
+    assertThat(List.of("the library called exit(12)", "the library called exit(13)"))
+        .map(message -> FailureClassifier.extractWords(new Error(message), libraryFrame))
+        .containsExactly(": the library called exit(12)", ": the library called exit(13)");
+  }
+
   @SuppressWarnings("OverrideThrowableToString") // As an exception of SOFAJRaft does.
   private static final class CodedException extends Exception {
     private static final long serialVersionUID = 1;
