@@ -70,7 +70,7 @@ The default campaign on 3.9.6, on JDK 25 and a shared machine:
 | 8 | 5,000 | 3,909 | 1,322, in 51 findings | 6 (0.12%) | 0 |
 
 The goal was at most 0.1% inconclusive. The report shows five of the six: each is a probe's violation that the same crash in the cluster does
-not show. I guess that the probe is judged against a history that was saved only after the crash point, but did not check.
+not show. The [audit](#an-independent-audit) examines them.
 The first hundred runs cost about 8 CPU seconds each, since nearly every one violates and is attributed before masks apply.
 40 generated runs with process kills had equal digests on JDK 17 and 25.
 
@@ -85,9 +85,48 @@ The [list of bugs](../examples/findings/zookeeper.md) comes from one or more run
 - The prototype left "a crash erases the proposed voters" undecided. A script now shows two clusters that both acknowledge writes (Z5).
 - I assumed that ZooKeeper activates only committed voters. Z16 shows otherwise. The model takes the first activation for saved, so after Z16 it
   can blame another node's recovery. The run has a real bug, but the finding may name the wrong one.
-- Z9 and Z7 share the signature `Error in ServiceUtils.static`, because a signature omits the exit status.
+- Z9 and Z7 [shared a signature](bugs/exit-statuses-share-a-signature.md).
 - Two stalls were not traced to the end: those whose signatures name `NIOServerCnxn.readLength` and `QuorumCnxManager.initiateConnection`.
   Both occur during a voter change. The first name comes from clients that call a server without a leader.
+
+## An independent audit
+
+A model tester that did not write the adapter drew 20 of the 51 findings of seed 8, with Python's `random.Random(42).sample` over the sorted ids.
+The verdicts are model-labelled, from replays with `--log` and the sources of 3.9.6. None was repeated on a real JVM.
+On a later build of the adapter, 16 replayed to the same violation. Three more did with the campaign's own bundle. One did with neither, and the
+checker that recorded it was no longer at hand.
+
+| Finding | Evidence | Verdict |
+|---|---|---|
+| `crash-window-ab2ae55161`, `unsynced-write-73214c6114` | `snapshot.0` is torn. `restore` saves it without a sync, and `deserialize` throws if no snapshot is valid | Bug, Z1 |
+| `unsynced-write-7e49d89d67` | A log survives without that unsynced snapshot | Bug, Z1 |
+| `crash-window-611cb68c3c` | A kill follows the truncation of the only snapshot, which `save` overwrites in place | Bug, Z2 |
+| `crash-window-150645285b`, `crash-window-96521abc65` | Data of a later epoch is stored before `setCurrentEpoch`, and `loadDataBase` throws | Bug, Z3 |
+| `crash-window-59a96b1f96`, `crash-window-553ef20343` | `loadDataBase` parses an empty `currentEpoch.tmp` | Bug, Z4 |
+| `crash-window-ad94463079` | A start deletes `zoo.cfg.dynamic.next`. After a second kill, the data has the change and the voters do not | Bug, Z5 |
+| `unsynced-write-449f240873`, `unsynced-write-8f3302134b`, `unsynced-write-0aefb16f78`, `crash-window-5383376405` | `append` pads a new log before its header is synced. The header reads as zeros, and `inStreamCreated` throws | Bug, Z8 |
+| `crash-window-d4fc7c548f` | A power loss tears an unsynced record, and `next` throws on its checksum | Bug, Z8, though ZooKeeper may intend to refuse it |
+| `node-failed-52c8e75d4e` | With a thread preempted in a commit, `fastForwardDataBase` finds a transaction missing from the cache | Bug, Z10 |
+| `crash-window-2fbb24923f` | D truncates to `0x300000002`, but its only log starts at `0x400000001`. `truncate` cuts after that record, which D then recovers | Bug, Z17, new |
+| `wrong-apply-80973bbc7f` | E logs a write of epoch 7, and later installs a snapshot, which leaves its log in place. As the leader, it syncs D from that log, and D serves `0x700000001`, which epoch 8 lacked | Bug, Z18, new |
+| `unsynced-write-dacbdc6612` | After a truncation, D stores `0x800000005` to `0x80000000a` only in a snapshot, with `syncSnapshot` false. A power loss leaves a gap in its log | Bug, Z19, new |
+| `unsynced-write-b9a1cc9199` | A recovery reads an unsynced record, and the node continues in a new log file. A power loss then leaves a gap | Bug, Z20, new |
+| `wrong-apply-553d55be0e` | ZooKeeper's own digest check reports a divergence on three nodes in the recorded log. The run has 39 addressed faults, and did not replay | Undecided |
+
+That is 19 bugs, no false alarm and one undecided. Five of the bugs need an unsynced log to be torn, which the `linux` disk model permits.
+The suspicion that the first activation of voters blames the wrong node was not tested. One finding of the sample is about voters, and its node
+deleted the change itself.
+
+Each inconclusive run was probed twice at its recorded crashes: against the history at the end of the run, and against that at the crash point.
+
+| Runs | At the end | At the crash point | Reading |
+|---|---|---|---|
+| 1001, 1241, 4223, 4475 | `wrong-recovered-voters` | Passes | The probe is judged by what was saved later, which the crash can prevent |
+| 4358 | `wrong-recovered-voters` | The same | Probably a real violation, with the symptom of Z5. Its confirming schedule misses an earlier fault |
+| 252 | Passes | Passes | Not reproduced |
+
+Deferring every refuted probe of that rule, as for `durable-entry-lost`, would meet the goal of 0.1%. It was rejected, because it would also pass
+run 4358. A probe should be deferred only if it passes against the history at its crash point, which a captured point does not keep yet.
 
 ## Fixed bugs of older releases
 

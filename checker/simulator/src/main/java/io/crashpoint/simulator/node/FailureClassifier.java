@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.node;
 
-import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.runtime.ProcessCalls;
 import io.crashpoint.sandbox.runtime.UnsupportedCalls;
 import io.crashpoint.sandbox.threads.BlockedThread;
 import io.crashpoint.simulator.run.RunContext;
