@@ -16,6 +16,7 @@ The adapter sizes `snapshot_throttle` for `snapshot.bytes`, which was 3 KB. The 
 ## Fix
 
 A wait now continues while some disk keeps growing, by at most the size of the largest disk (`DiskGrowth`). A download that restarts never exceeds its
-earlier size, and so is still a stall. So is a throttled download that is held in memory.
+earlier size, and so is still a stall. Under load every disk grows, so there it does not count; counting it hid M12.
+A stall is also reported for a throttled download that is held in memory.
 
 The first fix turned the throttle off beside large commands. That only avoided the schedule, and left the false alarm to every other library with a throttle.

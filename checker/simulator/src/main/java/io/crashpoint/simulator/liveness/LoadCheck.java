@@ -151,7 +151,7 @@ public final class LoadCheck {
             sendRequests.run();
           }
         };
-    progress.tryUntil(() -> interrupted, poll, timeoutMicros);
+    progress.tryUnderLoad(() -> interrupted, poll, timeoutMicros);
     return faultOccurred || isComplete(voters) || cluster.excuseStallByDamage();
   }
 

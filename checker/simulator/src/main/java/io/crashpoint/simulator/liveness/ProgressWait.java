@@ -108,6 +108,16 @@ final class ProgressWait {
    * condition} holds. A result of false is no verdict.
    */
   boolean tryUntil(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+    return attemptWait(condition, action, timeoutMicros, /* underLoad= */ false);
+  }
+
+  /** Like {@link #tryUntil}, but new writes make every disk grow, so that shows no download. */
+  void tryUnderLoad(BooleanSupplier condition, Runnable action, long timeoutMicros) {
+    attemptWait(condition, action, timeoutMicros, /* underLoad= */ true);
+  }
+
+  private boolean attemptWait(
+      BooleanSupplier condition, Runnable action, long timeoutMicros, boolean underLoad) {
     refillBudget();
     if (condition.getAsBoolean()) {
       return true;
@@ -124,7 +134,7 @@ final class ProgressWait {
         () -> {
           List<ClusterNode> nodes = group.selectNodes(healthyNodes);
           nodes.forEach(ClusterNode::start);
-          backlog.sampleProgress(nodes);
+          backlog.sampleProgress(underLoad ? List.of() : nodes);
           action.run();
         };
     do {
