@@ -179,6 +179,18 @@ class BackupRestoreIT {
   }
 
   @Test
+  void exportOfAClusterThatHasNeverRecoveredHoldsItsBackup() {
+    RunOutcome outcome =
+        runScript(
+            """
+            cluster: {voters: 1}, disk: {latency: 10ms},
+            steps: [{write: 3}, {export: A}, {restore: {voters: A}}, {export: A}, {restore: {voters: A}}]
+            """);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void requestedVotersLimitTheLostDisks() {
     RunOutcome outcome =
         runScript(

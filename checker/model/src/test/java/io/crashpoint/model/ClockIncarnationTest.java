@@ -27,6 +27,13 @@ class ClockIncarnationTest {
   }
 
   @Test
+  void acceptsAVoteAfterTheEmptyDiskIsRolledBack() {
+    Script script = replaceDisk().rollBackDisk(B, 1, 0).storeVote(C, 2, C).grantVote(B, C);
+
+    assertThat(script.validateByNode(script.records).violations()).isEmpty();
+  }
+
+  @Test
   void countsTheSkippedNumbersAsOneUnobservedStart() {
     Script script = replaceDisk().restartNode(B);
     NodeCoverage coverage = script.validateByNode(script.records).coverage().get(B);

@@ -117,6 +117,9 @@ public final class RestoreRules {
     if (action instanceof Event.BackupStarted started) {
       exporting = started.exported();
       requiredIndex = exporting ? getLastIndex(listSavedStates()) : model.revealedIndex;
+    } else if (action instanceof Event.BackupSaved && origin != null && restoredDigest == null) {
+      // No voter has recovered yet, so the directories hold only what the restore wrote.
+      savedBackup = origin;
     } else if (action instanceof Event.BackupSaved) {
       List<StateDigest> states = new ArrayList<>(listSavedStates());
       if (exporting && outcomes == null) {

@@ -48,7 +48,12 @@ public final class LifecycleRules {
     if (origin == Event.DiskOrigin.RETAINED || node.incarnation == 1) {
       return;
     }
-    if (origin != Event.DiskOrigin.ROLLED_BACK) {
+    if (origin == Event.DiskOrigin.ROLLED_BACK) {
+      // The copy may precede an earlier loss, of which the node then no longer knows.
+      node.disk.lostAcknowledged = model.history.root;
+      node.disk.lostCommit = model.history.root;
+      node.disk.lostVotes.clear();
+    } else {
       retainLostPromises(node, origin);
     }
     node.promises = new Promises(model.history.root);
