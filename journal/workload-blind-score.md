@@ -23,3 +23,17 @@ The three slowest bugs change only the results of queries.
 | `durable-journal`, `durable-segments` | No finding in 1,882 and 1,858 runs |
 | `service-stores` | **A false alarm in the second run** |
 | `service-sessions`, `service-at-least-once` | No finding in 3,222 and 3,373 runs |
+
+## After the fixes
+These bugs are no longer blind. One campaign each, with seed 2; the blind ones had seed 1.
+
+| Bug | Before | After |
+|---|---|---|
+| `rocks-absolute-consistency` | `error` | 1 run, 7 CPU seconds |
+| `service-cache-after-restore` | 818 runs, 86 | 9 runs, 9 |
+| `service-cache-after-move` | 105 runs, 18 | 3 runs, 14 |
+| `service-index-after-restore` | 78 runs, 16 | 7 runs, 8 |
+
+`service-stores` passed 5,000 runs. Before the bound on clients, `service-sessions` passed 5,000, and with seed 2 `rocks-wal` passed 4,199 and `rocks-ingest` 4,373.
+On Ratis, `durable-segments`, which has `flushPrefix`, broke no workload rule in 176 runs. 91 of them ended at other findings.
+One of those, `node-failed` in `StateMachineUpdater.stop`, was not traced.

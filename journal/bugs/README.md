@@ -4,8 +4,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | open | none in CI; `benchmarks/fleet-load` shows it beside other work that oversubscribes the cores four times |
-| [A campaign on the Netty of ZooKeeper 3.6.2 runs out of heap](old-netty-retains-incarnations.md) | open | none |
+| [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | open | `HandshakeTest.runsEveryHandshakeAtOnceBecauseOfOpenBug` shows only the suspected cause. `benchmarks/fleet-load` shows the symptom beside other work that oversubscribes the cores four times |
+| [A probe on ZooKeeper is judged by history that was saved after its crash point](probe-is-judged-by-later-history.md) | open | none yet |
+| [A restore from a directory that lacks a file succeeds, and its cluster never becomes ready](restore-without-file-is-never-ready.md) | open | `ReplicatedDatabaseTest.restoreFromFollowerWithoutFileIsNotReadyBecauseOfOpenBug` |
+| [`--time-limit` does not end a run that is busy in a workload's code](time-limit-waits-for-busy-workload.md) | open | none yet |
+| [A loss of what a restore tool wrote is not traced to its missing sync](unsynced-write-of-a-tool-is-not-traced.md) | open | `CauseIT.failsToTraceAnUnsyncedWriteOfTheRestoreToolBecauseOfOpenBug` |
 | [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
@@ -34,6 +37,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An embedded leader with a blocked state machine kept leading](blocked-state-machine-keeps-leading.md) | fixed | `BacklogTest.leaderWithBlockedStateMachineTransfersLeadership` |
 | [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
 | [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
+| [A burst gave a service one client for each call, and the run took minutes](burst-creates-a-client-for-each-call.md) | fixed | `ServiceWorkloadIT.burstCreatesABoundedNumberOfClients` |
 | [A busy worker filled its disk with copies of a native library](busy-executor-is-never-replaced.md) | fixed | `FleetTest.replacesExecutorThatIsNeverIdle` |
 | [A worker accepted a heap that the default campaign exhausts](c1-accepted-heap-is-exhausted.md) | fixed | `MemoryBudgetTest`, `FleetTest.keepsTaskThatExhaustsSmallHeap` |
 | [`call_in_recovery` passed without a recovery](call-in-recovery-without-restart.md) | fixed | `ScriptMonitorTest.callInRecoveryNeedsARestart` |
@@ -42,6 +46,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign took the results of one with other inputs](campaign-key-omits-inputs.md) | fixed | `BaselineChainIT.theKeyCoversTheTimeLimitAndTheContentOfTheCanary` |
 | [A canary or included file in the output directory was moved](canary-and-include-in-output-are-moved.md) | fixed | `OutputReuseIT.keepsTheCanaryAndIncludedFiles` |
 | [A bug of the earlier build caught any canary](canary-caught-by-earlier-build.md) | fixed | `CanaryIT.ignoresMutedFindingsAndTheBugsOfAnEarlierBuild` |
+| [In a gate, an old bug caught any canary](canary-caught-by-old-bug-in-gate.md) | fixed | `GateIT.aBugOfTheOldBuildCatchesNoCanary` |
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | fixed | `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks` |
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
 | [Every handler called an overriding `getCause`](catch-calls-overridden-get-cause.md) | fixed | `CaughtExceptionTest.handlerCallsNoOverrideOfGetCause` |
@@ -121,6 +126,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | fixed | `FailureStatusIT.aMissingJavaLeavesNoEarlierPass`, `OutputReuseIT.aCheckoutThatDoesNotBuildSupersedesTheReport`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | fixed | `VoterChangeProgressIT.reportsPromotionBeforeCatchUp` |
 | [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
+| [A wrongly edited history was accepted](edited-history-is-accepted.md) | fixed | `HistoryFileTest.refusesAWrongEdit` |
 | [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
 | [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
@@ -130,13 +136,16 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An enum with a cached logger was refused](enum-with-logger-is-refused.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A finding that depends on an environment variable does not replay without it](environment-variable-breaks-replay.md) | fixed | `EnvironmentTest` |
 | [Of two jars with one name, only one was saved](equal-jar-names-lose-a-jar.md) | fixed | `SavedBuildsTest.savesJarsWithEqualOrUnsortedNamesInClassPathOrder` |
+| [One run that also reached an old bug cleared a regression](equal-trace-clears-regression.md) | fixed | `GateIT.aRunThatAlsoReachesAnOldBugDoesNotClearARegression`, `FindingComparisonTest` |
 | [Exceptions whose message is an error code shared one signature](error-code-message-merges-findings.md) | fixed | `FailureClassifierTest.reasonsWithOneErrorCodeHaveDifferentSites` |
 | [A killed thread made a run an error](escape-of-killed-thread.md) | fixed | `NodeThreadsTest.escapeOfAThreadThatCaughtItsKillIsIgnored` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
+| [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
+| [An export of a restored cluster that has never recovered is a `wrong-restore`](export-before-first-recovery-false-alarm.md) | fixed | `BackupRestoreIT.exportOfAClusterThatHasNeverRecoveredHoldsItsBackup` |
 | [`--disk-output` did not say that a native store has no files](exported-disk-lacks-native-log.md) | fixed | `ReplayOutputIT.exportSaysThatNativeStoreHasNoFiles` |
 | [`--fail-fast` dropped an ongoing finding from the baseline](fail-fast-drops-ongoing-finding.md) | fixed | `BaselineChainIT.failFastKeepsAnOngoingFindingBesideANewOne` |
 | [A campaign lost its directory between its two JVMs](fail-fast-releases-output-lock.md) | fixed | `FailureStatusIT.aReservedOutputDirectoryRefusesAnotherCampaign` |
@@ -152,6 +161,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
+| [A voter that served stale data, or no client, passed](final-reads-reach-one-node.md) | fixed | `ClientLevelTest.finalReadsReachEveryVoter`, `ClientLevelTest.voterMayRefuseClientsUnlessTheTargetPromisesOtherwise` |
+| [A refused write of a new key could take effect unnoticed](final-reads-skip-failed-writes.md) | fixed | `ClientLevelTest.finalReadsFindARefusedWriteOfANewKey` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [A finite loop of copies was a hang](finite-copy-loop-hangs-with-simulated-threads.md) | fixed | `SchedulingTest.finiteLoopOfCopiesIsNoHang`, `InterceptionTest.chargesLittleForSmallCopies` |
 | [A finite loop over an object of the JDK was a stall](finite-jdk-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime`, with `bitSet` and `position` |
@@ -159,11 +170,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`fleet runs` printed runs that were never made](fleet-runs-differs-for-stopped-task.md) | fixed | `FleetTaskRunnerIT.aStoppedTaskWithEnlargedRunsCanBeRepeated` |
 | [`fleet runs` exited with 1 if its JVM could not start](fleet-runs-jvm-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [`fleet up` exited when one store member had an empty disk](fleet-up-exits-on-replaced-store-disk.md) | fixed | `ProcessSupervisorTest.restartsChildThatExitsOnceBeforeItIsReady` |
+| [A follower that could not write files stayed healthy](follower-ignores-failed-file-writes.md) | fixed | `ReplicatedDatabaseTest.followerFailsIfItCannotWritePushedOrFetchedFile`, `interruptedOrWrongPushIsNoFailureOfFollower` |
 | [etcd found no quorum from old or empty disks](force-store-start-fails-with-old-or-empty-disk.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`force-store-start` lost a finished campaign](force-store-start-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A forced start did nothing beside a member with a damaged directory](forced-start-ignores-rejected-member.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
+| [A foreign name among a replica's files stopped backups, restores and fetches](foreign-file-stops-backups.md) | fixed | `ReplicatedDatabaseTest.ignoresForeignNamesInFileDirectory` |
 | [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.excusesASecondVoteOnlyIfTheCandidateMayHaveAPair` |
@@ -172,6 +185,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A coordinator read from a former primary](former-primary-answers-reads.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
 | [A hash collision after the end of a file was a violation](forwarded-collision-false-alarm.md) | fixed | `HashCollisionTest.leavesARefusalUndecidedIfAForwardedCallFollowsTheEndOfAFile` |
 | [A listener on the leader's address got the token](forwarded-request-exposes-token.md) | fixed | `LeaderForwarderTest.listenerThatReplacesLeaderGetsNoTokenAndCannotAnswer`, `HttpConnectionTest.requestProofExpiresWithPeerConnection` |
+| [A follower forwarded requests over dead connections](forwarder-reuses-half-open-connections.md) | fixed | `LeaderForwarderTest.idleConnectionIsNotReusedAfterThePeerReconnects` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | fixed | `RealJvmComparisonTest.overwritesFreedBuffersWithConstant` |
 | [One frozen executor held a campaign, or spoiled its verdict](frozen-executor-holds-campaign.md) | fixed | `StalledTasksTest` |
 | [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -282,6 +296,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | fixed | `LongLoopTest.loopThatEndsPasses`, `scriptedStepOutlastsALoopThatEnds` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | fixed | `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun` |
+| [A deleted key could return unnoticed](lost-delete-hidden-by-next-write.md) | fixed | `ClientLevelTest.deletesKeysThatNoLaterWriteReplaces` |
 | [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
 | [A recovery could lose an entry whose acknowledgement lay in a lost tail](lost-tail-hides-promise-from-later-recovery.md) | fixed | `CausalPromiseTest` |
 | [Promises in a lost tail went unchecked after a node's first lost disk](lost-tail-unchecked-after-lost-disk.md) | fixed | `CausalPromiseTest.rejectsALostEntryOfALaterDisk`, `CausalPromiseTest.rejectsALostVoteOfALaterDisk` |
@@ -315,6 +330,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A client of 0.3.0 got a decoder error from an upgraded coordinator](old-client-gets-decoder-error.md) | fixed | `CoordinatorTest.sendsNoStatusToOtherBuild` |
 | [A gap weakened several rules until the next restart](old-gaps-weaken-rules.md) | fixed | `RuleInvarianceTest.keepsTheVerdictWithADistantGap` |
 | [Nodes share the static fields of an interface compiled before Java 8](old-interface-fields-are-shared.md) | fixed | `OldInterfaceTest` |
+| [A campaign on the Netty of ZooKeeper 3.6.2 ran out of heap](old-netty-retains-incarnations.md) | fixed | `KnownDependenciesTest.isolatesTheBootstrapOfNettyWithSimulatedSockets` |
 | [With `on_apply`, a node could use any voters since its last snapshot](on-apply-accepts-any-old-voters.md) | fixed | `ConfigurationOnApplyTest` |
 | [With `on_apply`, one dropped event turned the quorum rules off](on-apply-gap-disables-quorum-rules.md) | fixed | `ConfigurationOnApplyTest.checksCommitsAfterAGap` |
 | [A node applied commands after `onFailure`](on-failure-precedes-stop.md) | fixed | `RequestOutcomeTest.nodeHasStoppedWhenItReportsFailure` |
@@ -390,6 +406,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
+| [A repeated upload was acknowledged with one copy of its file](repeated-upload-has-one-copy.md) | fixed | `ReplicatedDatabaseTest.repeatedUploadReachesMajorityAgain`, `repeatedTransactionPushesItsFileAgain` |
 | [The repetition of a preempted straggler was stopped early](repetition-inherits-preemption.md) | fixed | `StalledTasksTest.doesNotStopRepetitionOfPreemptedStraggler` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
@@ -398,6 +415,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
 | [With `--add-exports`, every finding was lost as "did not replay"](replay-jvm-lacks-add-exports.md) | fixed | `ReplayJvmOptionsIT` |
 | [A system property reached the search, but not the child JVM](replay-jvm-lacks-system-properties.md) | fixed | `CheckedInputsIT.aSystemPropertyReachesTheChildJvmAndThePrintedCommands`, `BaselineChainIT.aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun` |
+| [The replay of a repaired finding could take minutes without output](replay-of-repaired-finding-has-no-bound.md) | fixed | `RerunBudgetIT` |
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
@@ -414,6 +432,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | None; the code is [deleted](../restore.md) |
 | [`RESTORED` was forgotten if recovery did not finish](restored-mode-lost-in-recovery.md) | fixed | `LostVoterTest.lostStatusSurvivesFailedRecovery` |
 | [In a full restore, a former only voter led alone although the newest backup ran](restored-only-voter-ignores-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A correct service with several stores got a wrong result after a restart](result-of-store-that-was-ahead-blamed.md) | fixed | `WorkloadDriverTest.resultIsIgnoredIfAStoreAlreadyIncludedTheCommand` |
 | [Retention deleted a failed campaign that 0.3.0 had reported](retention-deletes-failed-campaign-of-earlier-release.md) | fixed | `ReleaseLedgerTest.keepsReportedCampaignWithoutOutcome` |
 | [A stored finding whose timing changed replays as a pass](retimed-finding-replays-as-pass.md) | fixed | `ReplayIT.recordedRunOfAnotherReleaseIsNoPass`, `BaselineIT.findingOfAnEarlierReleaseIsFixedOnlyOnceItsFileIsConfirmed`, `.ci/previous-release`, `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass` |
 | [The network's throttles caused the stall that was reported](retry-throttle-causes-stall.md) | fixed | `LivenessCheckTest.delayOfAThrottleIsNoStall` |
@@ -428,6 +447,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The emulated RocksDB opens damaged files that the real one refuses](rocksdb-damage-is-silent.md) | fixed | `DatabaseFaultTest.damageBeforeTheLastManifestRecordFailsTheOpen`, `aTableFileThatIsAheadOfADamagedWalFailsTheOpen` |
 | [The corrected RocksDB example lost its database in a power loss](rocksdb-example-loses-its-directory.md) | fixed | `RocksDbWorkloadIT.fixedWorkloadPasses` |
 | [A scan of a hashed memtable finds keys that RocksDB misses](rocksdb-hashed-memtable-is-ordered.md) | fixed | `RefusalTest.namesTheUnsupportedFeature`, `scansAHashedMemtableIfTheOrderIsDefined` |
+| [A rollback after a lost disk is blamed for the promises of that disk](rollback-after-loss-keeps-lost-promises.md) | fixed | `ClockIncarnationTest.acceptsAVoteAfterTheEmptyDiskIsRolledBack` |
 | [A trace that began inside an incarnation was checked against no voters](rotated-trace-skips-quorum-rules.md) | fixed | `TraceStartTest.checksQuorumsByTheVotersOfASavedSnapshot` |
 | [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
 | [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`, the case `term-behind-log` of `RuleTest` |
@@ -493,6 +513,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A lost voter's refusal counted as support](stale-echo-loses-committed-write.md) | fixed | `LostVoterTest.intactLostVoterBlocksCandidateThatLacksCommittedEntry`, `RollbackSearchTest` |
 | [An old jar in a bundle replaced the new build](stale-jar-in-bundle-hides-new-build.md) | fixed | `TargetBundleTest.rejectsStaleJarInBundle` |
 | [A stale `previous/lines.txt` changed a resumed campaign](stale-line-hashes-discard-resume-log.md) | fixed | `OutputDirectoryTest.previousHoldsOnlyTheFilesOfOneCampaign` |
+| [A query cache that a restore leaves stale was rarely found](stale-query-cache-rarely-found.md) | fixed | `ServiceWorkloadIT.reportsQueryCacheOfFollowerUnlessRestoreClearsIt` |
 | [Without `step`, a read that missed another node's reply passed](stale-read-across-nodes-passes.md) | fixed | `CausalReadTest` |
 | [Without `step`, a stale read passed if only a chain of messages ordered it](stale-read-after-message-chain-passes.md) | fixed | `CausalReadTest.rejectsAStaleReadOnlyIfAChainOfMessagesOrdersIt` |
 | [A restarted worker looked ready without a coordinator](stale-ready-file.md) | fixed | `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm` |
@@ -534,7 +555,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [System resources came from the checker's class path](system-resource-lookup-misses-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
 | [An error at the start of `check` left the earlier `pass` in place](temporary-directory-error-keeps-old-pass.md) | fixed | `OutputReuseIT.aMissingTemporaryDirectoryArchivesTheReportAndKeepsTheInputs` |
-| [A throttled SOFAJRaft download of a large command is reported as a stall](throttled-download-of-large-command-is-a-stall.md) | fixed | `BackupRestoreIT.generatedRunsThrottleNoSofaJRaftSnapshotWithALargeCommand` |
+| [A throttled SOFAJRaft download of a large command is reported as a stall](throttled-download-of-large-command-is-a-stall.md) | fixed | `ThreadedTargetsIT.throttledDownloadThatOutlastsTheTimeoutIsNoStall` |
 | [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
 | [Two power losses during recovery left a node unable to restart](torn-repair-prevents-restart.md) | fixed | `InterruptedRepairIT` |
 | [A torn state file kept a server from starting](torn-state-file-prevents-server-start.md) | fixed | `CopyDetectorTest.tornStateIsNoEvidenceOfACopy`, `CopyDetectorTest.tornPositionContinuesFromTheClock` |
@@ -558,6 +579,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`validate` passes some traces that no filling of their gaps explains](unfillable-gap-passes.md) | fixed | `ValidateCommandTest.traceThatNoFillingExplainsIsNoPass`, `LegalBehaviourTest.givesNoPassIfAnyOneEventIsMissing`, `GapEnumerationTest` |
 | [An unfinished clone counted as a replica, and one lost disk lost the ledger](unfinished-clone-permits-rewind.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An unfinished report overwrote the one in `previous/`](unfinished-report-overwrites-previous.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
+| [A declared call that the client lacked was blamed on the server](unimplemented-client-call-blamed-on-server.md) | fixed | `ClientLevelTest.declaredCallThatTheClientLacksIsAnErrorOfTheAdapter` |
 | [`check /dev/stdin` failed on an unlinked file](unlinked-standard-input-fails-check.md) | fixed | `OutputReuseIT.readsAConfigurationFromAnUnlinkedStandardInput` |
 | [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |
 | [A client that does not read its 417 responses exhausts the heap](unread-expect-responses-exhaust-heap.md) | fixed | `HttpConnectionTest.ordersRefusalsAndNeverExecutesTheirBodies`, `checksTokenBeforeExpectationAndSize` |
