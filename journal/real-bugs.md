@@ -75,3 +75,12 @@ Generated runs share nothing: their seeds, and so their bytes, differ.
 | Index files of 4 KiB for Kafka | Not built. Mappings take 13% of its search, but a recovery could overflow such an index |
 | Caching the trials of an I/O error between runs | Not built. They take 3% to 5%, and a signature would depend on earlier runs |
 | Avoiding the settings that all runs of a frequent bug share | Not built. On Kafka it would apply to K20 and K23, which end 13% of the runs, at about half their cost |
+
+## Result
+
+The goal was missed. Against 734ee00f, with seeds 101 to 103 and a cap of 240 s, the scored half took 0.93 of the CPU time, with 43 of 66 detections against 42.
+The tuning half took 0.83. R16, R24, K16 and K22 were not found by the new build; R12, S14 and S32 were new.
+With `--fail-fast`, the ratios were 0.28 on Ratis, 2.0 on SOFAJRaft and 0.56 on Kafka.
+
+A campaign's first 64 runs, which have one race, have no I/O errors. That may be why S8 took 5.6 times as long. The guess comes from the scored half, so
+those runs stay until the tuning half has decided it.
