@@ -3,6 +3,7 @@ package io.crashpoint.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.FreePorts;
 import io.crashpoint.model.ValidationResult;
@@ -15,6 +16,7 @@ import io.crashpoint.server.config.ServerSettings;
 import io.crashpoint.server.http.ApiClient;
 import io.crashpoint.trace.codec.TraceDirectoryReader;
 import io.crashpoint.transport.NodeAddress;
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -71,6 +73,14 @@ final class TestCluster implements AutoCloseable {
             defaults.nodes(),
             settings);
     directory.writeConfig(config);
+    if (!home.equals(HOME)) {
+      // An earlier release refuses a setting that it does not have.
+      File file = path.resolve("cluster.json").toFile();
+      ObjectMapper mapper = new ObjectMapper();
+      JsonNode json = mapper.readTree(file);
+      json.withObject("/settings").remove("segment_bytes");
+      mapper.writeValue(file, json);
+    }
     token = AccessToken.readFile(directory.getTokenFile());
     client = new ApiClient(token);
   }
