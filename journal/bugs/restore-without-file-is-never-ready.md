@@ -1,8 +1,8 @@
 # A restore from a directory that lacks a file succeeds, and its cluster never becomes ready
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `ReplicatedDatabaseTest.restoreFromFollowerWithoutFileIsNotReadyBecauseOfOpenBug`
+- Test: `LostFilesTest`
 
 ## Symptom
 
@@ -15,4 +15,5 @@ The restore copies the files that exist, and does not compare them with the rows
 
 ## Fix
 
-None yet. Refusing the restore would lose the whole ledger for one file. The restore should name the campaigns whose files are lost, and delete those campaigns.
+The restore first opens the history as a cluster of one. There it deletes each row whose file no source has, and the campaigns of those rows, which it names.
+Refusing the restore would lose the whole ledger for one file. The sources stay unchanged, so a restore with a further directory brings them back.

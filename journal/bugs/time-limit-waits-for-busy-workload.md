@@ -1,8 +1,8 @@
 # `--time-limit` does not end a run that is busy in a workload's code
 
-- State: open
+- State: limit
 - Found by: an independent model tester
-- Test: none yet
+- Test: `SearchTaskRunnerTest.aSlowRunReportsItsProgress`
 
 ## Symptom
 
@@ -10,8 +10,10 @@ A run with 70,003 service clients went on for minutes after the campaign's limit
 
 ## Cause
 
-Not diagnosed. The run still recorded events, so it probably never looked stuck.
+After the limit, a run is given up only if it makes no storage call for a minute. This run made them all the time.
 
 ## Fix
 
-The number of clients is now bounded, which ends that case alone.
+The number of clients is now bounded, which ends that case. For a slow run in general, each alternative to waiting is a wrong answer.
+An `error` would fail a correct library's night because a slow run began just before the limit. Dropping the run could hide a livelock.
+The wait is bounded by the run's counted budgets, and by 30 minutes.

@@ -62,12 +62,6 @@ public final class CampaignTable {
     }
     return database.runLockedTransaction(
         transaction -> {
-          int maxPriority = TeamTable.readTeam(transaction, teamName).maxPriority();
-          if (submission.priority() > maxPriority) {
-            throw new IllegalArgumentException(
-                "--priority %s exceeds %s, the highest priority of the team %s"
-                    .formatted(submission.priority(), maxPriority, teamName));
-          }
           Optional<String> existing =
               transaction.queryFirst(
                   """
@@ -86,6 +80,12 @@ public final class CampaignTable {
             transaction.executeUpdate(
                 "UPDATE campaign SET priority = priority WHERE id = ?", existing.get());
             return existing.get();
+          }
+          int maxPriority = TeamTable.readTeam(transaction, teamName).maxPriority();
+          if (submission.priority() > maxPriority) {
+            throw new IllegalArgumentException(
+                "--priority %s exceeds %s, the highest priority of the team %s"
+                    .formatted(submission.priority(), maxPriority, teamName));
           }
           transaction.executeUpdate(
               """

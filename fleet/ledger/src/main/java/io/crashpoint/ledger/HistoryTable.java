@@ -8,10 +8,13 @@ import io.crashpoint.task.history.NightFindings;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The findings of the finished campaigns. Campaigns with one target and configuration form a
+ * The findings of the finished campaigns. Campaigns with one team, target and configuration form a
  * series, which has one {@link History}. Deleting a campaign does not change it.
  */
 public final class HistoryTable {
@@ -35,7 +38,10 @@ public final class HistoryTable {
                 campaignId)
             .orElseThrow();
     String series =
-        labels.getOrDefault("target", "") + ", " + labels.getOrDefault("configuration", "");
+        Stream.of("team", "target", "configuration")
+            .map(labels::get)
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining(", "));
     History history = findHistory(transaction, series).orElse(History.EMPTY).addNight(night);
     if (history.findings().isEmpty()) {
       return;

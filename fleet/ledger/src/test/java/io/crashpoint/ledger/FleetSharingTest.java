@@ -7,14 +7,18 @@ import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.ledger.message.TeamToken;
 import io.crashpoint.ledger.message.TeamUsage;
+import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Submission;
+import io.crashpoint.task.history.FindingFacts;
+import io.crashpoint.task.history.NightFindings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -122,6 +126,36 @@ final class FleetSharingTest extends LedgerFixture {
     String id = submitForTeam(team, "key", 0, startSeries());
     assertThat(submitForTeam(team, "key", 0, startSeries())).isEqualTo(id);
     assertThat(submitForTeam(createTeam(10), "key", 0, startSeries())).isNotEqualTo(id);
+  }
+
+  @Test
+  void attachesAfterHighestPriorityWasLowered() {
+    String team = createTeam(10);
+    ledger.teams().changeLimits(new TeamTable.Limits(team, null, 2));
+    String id = submitForTeam(team, "key", 2, startSeries());
+    ledger.teams().changeLimits(new TeamTable.Limits(team, null, 1));
+    assertThat(submitForTeam(team, "key", 2, startSeries())).isEqualTo(id);
+  }
+
+  @Test
+  void keepsHistoriesOfTeamsApart() {
+    List<String> teams = List.of(createTeam(10), createTeam(10));
+    for (String team : teams) {
+      submitForTeam(team, "key", 0, listTasks(1));
+      worker.completeTasks(createResult(worker.leaseTask(), 0));
+      FindingFacts facts = new FindingFacts(team, "", "", "data-loss", List.of(), null, "", "");
+      NightFindings night =
+          new NightFindings(
+              "", "build", 1, List.of(new NightFindings.Occurrence(facts, team, 1)), List.of());
+      worker.runMerge(
+          createMerge(
+              List.of(),
+              null,
+              new CampaignOutcome("fail", "", List.of(), new TreeMap<>(), Map.of(), night)));
+    }
+    for (String team : teams) {
+      assertThat(ledger.histories().findHistory(team).orElseThrow().findings()).hasSize(1);
+    }
   }
 
   @Test

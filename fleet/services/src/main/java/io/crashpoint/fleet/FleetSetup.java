@@ -105,7 +105,12 @@ public final class FleetSetup {
     List<Path> paths = sources.stream().map(Path::of).toList();
     Path path = paths.get(0);
     if (paths.stream().allMatch(Files::isDirectory)) {
-      backups.restoreDirectories(paths);
+      for (String campaignId : backups.restoreDirectories(paths)) {
+        System.err.println(
+            "warning: campaign "
+                + campaignId
+                + " is not restored, because no --from directory has one of its files");
+      }
     } else if (paths.size() > 1 || !Files.isRegularFile(path)) {
       throw new IllegalArgumentException(
           "--from must be one existing file, one jdbc:postgresql: URL, or existing directories");

@@ -15,9 +15,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32;
@@ -106,12 +108,38 @@ public final class LedgerBackups {
     }
   }
 
-  /** Restores the newest history in the directories of stopped replicas, which stay unchanged. */
-  public void restoreDirectories(List<Path> sources) throws IOException {
+  /**
+   * Restores the newest history in the directories of stopped replicas, which stay unchanged.
+   *
+   * @return the ids of the campaigns that are omitted, because no source has one of their files
+   */
+  public SortedSet<String> restoreDirectories(List<Path> sources)
+      throws IOException, InterruptedException {
+    exportDirectories(sources);
+    Path directory = temporaryDirectory.resolve("inspected");
+    UUID temporaryId = UUID.randomUUID();
+    new LedgerBackups(List.of(directory), temporaryDirectory, temporaryId)
+        .restoreMembers(List.of());
+    SortedSet<String> campaignIds;
+    try (ReplicatedDatabase database = openOnlyReplica(temporaryId, directory)) {
+      Set<String> lostHashes = new HashSet<>(database.listNamedHashes());
+      for (Path source : sources) {
+        lostHashes.removeAll(
+            HashedFiles.listHashes(source.resolve(ReplicatedDatabase.FILE_DIRECTORY)));
+      }
+      campaignIds = LostFiles.deleteOwners(database, lostHashes);
+    }
+    exportDirectories(List.of(directory));
+    restoreMembers(sources);
+    return campaignIds;
+  }
+
+  private void exportDirectories(List<Path> sources) throws IOException {
+    Path backup = temporaryDirectory.resolve(LOG_ENTRY);
+    Files.deleteIfExists(backup);
     Backups.exportDirectories(
         sources.stream().map(source -> source.resolve(ReplicatedDatabase.RAFT_DIRECTORY)).toList(),
-        temporaryDirectory.resolve(LOG_ENTRY));
-    restoreMembers(sources);
+        backup);
   }
 
   /** Copies and migrates the SQLite or PostgreSQL ledger at {@code url}, which stays unchanged. */
@@ -123,7 +151,8 @@ public final class LedgerBackups {
       LedgerImport.copyLedger(url, target);
       target.takeSnapshot().join();
     }
-    restoreDirectories(List.of(directory));
+    exportDirectories(List.of(directory));
+    restoreMembers(List.of(directory));
   }
 
   /** Starts the replica of a cluster of one, and returns once it leads. */

@@ -104,7 +104,7 @@ final class ReplicaState implements StateMachine {
     Transaction transaction = SqliteDatabase.createTransaction(connection, recorder);
     T value = work.runStatements(transaction);
     if (queryNumber("PRAGMA schema_version") != schemaVersion) {
-      for (ByteColumn column : listByteColumns()) {
+      for (ByteColumn column : ByteColumn.listColumns(statements)) {
         transaction.executeUpdate(column.formatIndexStatement());
       }
     }
@@ -227,28 +227,10 @@ final class ReplicaState implements StateMachine {
     return statements.queryFirst(sql, row -> row.getLong(1)).orElseThrow();
   }
 
-  /** A column that may hold names of files. A partial index lists them. */
-  private record ByteColumn(String table, String name) {
-    String formatIndexStatement() {
-      return "CREATE INDEX IF NOT EXISTS %1$s_%2$s_file ON %1$s (%2$s) WHERE typeof(%2$s) = 'text'"
-          .formatted(table, name);
-    }
-
-    String formatNameQuery() {
-      return "SELECT %2$s FROM %1$s WHERE typeof(%2$s) = 'text'".formatted(table, name);
-    }
-  }
-
-  private List<ByteColumn> listByteColumns() throws SQLException {
-    return statements.queryRows(
-        "SELECT tables.name, columns.name FROM sqlite_schema tables, pragma_table_info(tables.name) columns WHERE tables.type = 'table' AND columns.type = 'BYTEA' ORDER BY 1, 2",
-        row -> new ByteColumn(row.getString(1), row.getString(2)));
-  }
-
   synchronized NamedFiles listNamedFiles() throws SQLException {
     rollBackTransaction();
     Set<String> hashes = new HashSet<>();
-    for (ByteColumn column : listByteColumns()) {
+    for (ByteColumn column : ByteColumn.listColumns(statements)) {
       hashes.addAll(
           statements.queryRows(
               column.formatNameQuery(),

@@ -218,6 +218,12 @@ public final class ReplicatedDatabase implements Database {
     return callLedger(() -> Optional.ofNullable(files.getFiles().readFile(hash)));
   }
 
+  /** Returns the hashes of the files that any acknowledged transaction names. Leader only. */
+  Set<String> listNamedHashes() {
+    queryVersion();
+    return callLedger(() -> state.listNamedFiles().hashes());
+  }
+
   /** Fetches missing files, and deletes obsolete ones. One thread must call this periodically. */
   public void synchronizeFiles() {
     callLedger(

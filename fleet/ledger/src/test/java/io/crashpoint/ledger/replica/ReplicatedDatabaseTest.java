@@ -289,25 +289,6 @@ final class ReplicatedDatabaseTest {
     }
   }
 
-  /** An expected failure: see journal/bugs/restore-without-file-is-never-ready.md. */
-  @Test
-  void restoreFromFollowerWithoutFileIsNotReadyBecauseOfOpenBug() throws Exception {
-    replicas.fileFaultIds.add(followerId);
-    String hash = saveItem(leader, 1, createLargeContent(1));
-    replicas.isolatedIds.add(otherFollowerId);
-    saveItem(leader, 2, new byte[] {2});
-    saveItem(leader, 3, new byte[] {3});
-    replicas.close();
-    try (TestReplicas restored = new TestReplicas(directory.resolve("restored"), 1)) {
-      restored.getBackups().restoreDirectories(List.of(replicas.getDirectory(followerId)));
-      ReplicatedDatabase database = restored.startMembers();
-      assertThatThrownBy(database::synchronizeFiles).hasMessageContaining("no peer has " + hash);
-      assertThat(database.isReady()).isFalse();
-      assertThatThrownBy(() -> database.writeBackup(OutputStream.nullOutputStream()))
-          .hasMessageContaining("no peer has " + hash);
-    }
-  }
-
   @Test
   void replacesDamagedFile() throws Exception {
     String hash = saveItem(leader, 1, createLargeContent(1));
