@@ -232,7 +232,7 @@ class RatisIT {
     FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
     UnconfirmedViolation violation =
         new UnconfirmedViolation(
-            "", points.get(0), kill, new UnconfirmedViolation.SecondCrash(0, kill));
+            "", false, points.get(0), kill, new UnconfirmedViolation.SecondCrash(0, kill));
     List<Fault> faults =
         ConfirmationRun.confirmViolation(
                 BUILD.target(),

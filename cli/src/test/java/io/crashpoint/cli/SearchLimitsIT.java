@@ -143,6 +143,7 @@ class SearchLimitsIT {
             violations.add(
                 new UnconfirmedViolation(
                     "durable-entry-lost-000000",
+                    false,
                     CapturedCrashPoint.capturePoint(point, new RunPosition(0, 0)),
                     FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL),
                     null));

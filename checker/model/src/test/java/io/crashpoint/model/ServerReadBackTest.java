@@ -87,6 +87,28 @@ class ServerReadBackTest {
         .isEqualTo(expectedCause);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10 20 40, ABC, 20, true",
+    "10 20 40, ABC, 30, true",
+    "10 20 40, ABC, 40, false",
+    "10 40, ABD, 30, true",
+    "20, ABC, 20, false",
+    "10 20 40, ABCD, 20, false"
+  })
+  void tellsWhetherOnlyLaterHistoryMakesARecoveryWrong(
+      String indexes, String voters, long savedIndex, boolean expected) {
+    Recovery recovery = recoverNode(indexes, voters, "");
+
+    assertThat(recovery.findCause()).isNotNull();
+    assertThat(
+            recovery
+                .validator()
+                .isWrongOnlyAfter(
+                    savedIndex, recovery.validator().captureObligation(B), recovery.state()))
+        .isEqualTo(expected);
+  }
+
   @Test
   void refusesLevelsThatCountEntries() {
     assertThat(PROFILE.findConflict()).isNull();
@@ -94,9 +116,13 @@ class ServerReadBackTest {
     assertThat(ProtocolProfile.JOINT_CONSENSUS.withIndexGaps().findConflict()).contains("VOTERS");
   }
 
-  private record Recovery(RecoveryCheck check) {
+  private record Recovery(TraceValidator validator, RecoveredState state) {
+    RecoveryCheck check() {
+      return validator.checkRecovery(validator.captureObligation(B), state);
+    }
+
     String findCause() {
-      return check.violation() == null ? null : check.violation().cause();
+      return check().violation() == null ? null : check().violation().cause();
     }
   }
 
@@ -143,7 +169,7 @@ class ServerReadBackTest {
             0,
             voters,
             StateDigest.EMPTY);
-    return new Recovery(validator.checkRecovery(validator.captureObligation(B), state));
+    return new Recovery(validator, state);
   }
 
   private static Configuration createVoters(String voters, String outgoingVoters) {

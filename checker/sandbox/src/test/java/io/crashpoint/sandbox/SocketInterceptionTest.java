@@ -81,8 +81,12 @@ class SocketInterceptionTest {
     }
   }
 
-  @Test
-  void socketCallIsAPreemptionPoint() {
+  @ParameterizedTest
+  @CsvSource({
+    "compareAddresses, SocketPrograms.compareAddresses(",
+    "exchangeBytes, a write to a socket's stream"
+  })
+  void socketCallIsAPreemptionPoint(String program, String expectedSite) {
     List<String> sites = new ArrayList<>();
     FixtureNode node = new FixtureNode(1);
     node.getScheduler()
@@ -105,9 +109,9 @@ class SocketInterceptionTest {
               }
             });
 
-    node.callMethod(target, "SocketPrograms.runProgram", "compareAddresses");
+    node.callMethod(target, "SocketPrograms.runProgram", program);
 
-    assertThat(sites).anyMatch(site -> site.startsWith("SocketPrograms.compareAddresses("));
+    assertThat(sites).anyMatch(site -> site.startsWith(expectedSite));
   }
 
   @Test

@@ -84,7 +84,9 @@ public final class ProbeEvaluator {
     Prober.Probe probe = prober.probeCrash(crashPoint, effect);
     if (!probe.findingId().isEmpty()) {
       return !isMasked(probe, crashPoint, effect)
-          && addViolation(new UnconfirmedViolation(probe.findingId(), crashPoint, effect, null));
+          && addViolation(
+              new UnconfirmedViolation(
+                  probe.findingId(), probe.needsLaterHistory(), crashPoint, effect, null));
     }
     probeSecondCrashes(crashPoint, effect, probe);
     StateKey stateKey = computeStateKey(crashPoint, effect, probe);
@@ -139,6 +141,7 @@ public final class ProbeEvaluator {
             addViolation(
                 new UnconfirmedViolation(
                     second.findingId(),
+                    second.needsLaterHistory(),
                     crashPoint,
                     effect,
                     new UnconfirmedViolation.SecondCrash(point.callIndex(), crash)));

@@ -13,6 +13,7 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
+import io.crashpoint.triage.probe.Prober;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,10 +21,12 @@ import org.jspecify.annotations.Nullable;
  * A crash whose probe showed a violation.
  *
  * @param findingId that of the probe's violation
+ * @param needsLaterHistory see {@link Prober.Probe}
  * @param secondCrash a crash that follows during or right after the recovery, or null
  */
 public record UnconfirmedViolation(
     String findingId,
+    boolean needsLaterHistory,
     CapturedCrashPoint crashPoint,
     FaultEffect effect,
     @Nullable SecondCrash secondCrash) {
@@ -69,7 +72,7 @@ public record UnconfirmedViolation(
    * the crash may prevent.
    */
   public boolean dependsOnLaterEvents() {
-    return findingId.startsWith(Rule.DURABLE_ENTRY_LOST.getId());
+    return needsLaterHistory || findingId.startsWith(Rule.DURABLE_ENTRY_LOST.getId());
   }
 
   public Fault getFault() {

@@ -32,6 +32,18 @@ class ViolationReviewTest {
   private static final String CONFIG = "steps: [{elect: A}, {write: 3}]";
 
   @Test
+  void refutedProbeIsDeferredOnlyIfItNeedsLaterHistory() {
+    ViolationReview deferred = reviewRefutedProbe("wrong-recovered-voters-000000", true);
+
+    assertThat(deferred.getVerdict()).isEqualTo(Verdict.PASS);
+    assertThat(deferred.getFeatures())
+        .extracting(Feature::kind)
+        .containsExactly(Feature.Kind.DEFERRED_VIOLATION);
+    assertThat(reviewRefutedProbe("wrong-recovered-voters-000000", false).getVerdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
   void probeThatTheClusterRefutesIsInconclusive() {
     assertThat(reviewRefutedProbe("cannot-restart-000000").getVerdict())
         .isEqualTo(Verdict.INCONCLUSIVE);
@@ -76,7 +88,7 @@ class ViolationReviewTest {
         new Prober(scenario, false, false).probeCrash(points.get(0), kill).findingId();
     List<UnconfirmedViolation> violations =
         points.stream()
-            .map(point -> new UnconfirmedViolation(symptomId, point, kill, null))
+            .map(point -> new UnconfirmedViolation(symptomId, false, point, kill, null))
             .toList();
     ViolationReview review =
         new ViolationReview(
@@ -98,6 +110,10 @@ class ViolationReviewTest {
   }
 
   private static ViolationReview reviewRefutedProbe(String symptomId) {
+    return reviewRefutedProbe(symptomId, /* needsLaterHistory= */ false);
+  }
+
+  private static ViolationReview reviewRefutedProbe(String symptomId, boolean needsLaterHistory) {
     ScenarioFactory factory = createExecutor(CORRECT, CONFIG).getScenarioFactory();
     Schedule schedule = Schedule.createFresh(0, 1);
     List<CapturedCrashPoint> points = new ArrayList<>();
@@ -117,7 +133,9 @@ class ViolationReviewTest {
             CORRECT, factory, schedule, outcome, new RunRecording(CORRECT), List.of());
 
     review.confirmViolations(
-        List.of(new UnconfirmedViolation(symptomId, points.get(points.size() / 2), kill, null)),
+        List.of(
+            new UnconfirmedViolation(
+                symptomId, needsLaterHistory, points.get(points.size() / 2), kill, null)),
         violation -> schedule.withFault(violation.getFault(), null),
         started -> {});
     return review;

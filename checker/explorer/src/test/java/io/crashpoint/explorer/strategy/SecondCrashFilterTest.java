@@ -165,6 +165,7 @@ class SecondCrashFilterTest {
         point.roles(),
         point.validator(),
         point.obligation(),
+        point.savedIndex(),
         new WorkloadObligation(point.workload().history(), 1, flushedIndex),
         point.storageSiteIndex(),
         point.nextSetup(),

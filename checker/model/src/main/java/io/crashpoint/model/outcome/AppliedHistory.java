@@ -52,6 +52,24 @@ final class AppliedHistory {
     configurations.put(0L, initialConfiguration);
   }
 
+  /** Returns the history as it was when {@code index} was the saved index. */
+  AppliedHistory copyThrough(long index) {
+    AppliedHistory copy = new AppliedHistory(getConfiguration(0).getValue());
+    copy.commands.putAll(commands.headMap(index, true));
+    copy.acknowledgedCommands.putAll(acknowledgedCommands.headMap(index, true));
+    copy.proposedCommands.addAll(proposedCommands);
+    copy.configurations.putAll(configurations.headMap(index, true));
+    formattedSnapshotIndexes.forEach(key -> copy.configurations.put(key, configurations.get(key)));
+    copy.formattedSnapshotIndexes.addAll(formattedSnapshotIndexes);
+    copy.formattedStates.putAll(formattedStates);
+    savedIndexesByTerm.forEach(
+        (term, saved) -> copy.savedIndexesByTerm.put(term, Math.min(saved, index)));
+    copy.highestTerm = highestTerm;
+    copy.savedIndex = index;
+    copy.lastState = copy.getState(Long.MAX_VALUE);
+    return copy;
+  }
+
   /**
    * Adopts what a first incarnation recovered before any command was saved. The first claim at an
    * index holds.

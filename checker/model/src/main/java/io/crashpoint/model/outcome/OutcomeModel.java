@@ -181,6 +181,14 @@ public final class OutcomeModel {
     return new ReadBackRules(model, history, obligation, state).checkRecovery();
   }
 
+  /** Returns whether {@code state} is correct for the history through {@code savedIndex}. */
+  public boolean isCorrectAt(long savedIndex, RecoveryObligation obligation, RecoveredState state) {
+    return new ReadBackRules(model, history.copyThrough(savedIndex), obligation, state)
+            .checkRecovery()
+            .violation()
+        == null;
+  }
+
   /** Returns a view whose log positions are lower bounds, from what the node applied and sent. */
   public NodeView getNodeView(NodeState node) {
     Acknowledgement acknowledgement = node.promises.acknowledgement;

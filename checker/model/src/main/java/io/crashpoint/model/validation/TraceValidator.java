@@ -356,6 +356,15 @@ public final class TraceValidator implements EventSink {
     return RecoveryRules.checkRecovery(model, obligation, state, recovered);
   }
 
+  /**
+   * Returns whether a {@code state} that {@link #checkRecovery} rejects is wrong only for what was
+   * saved after {@code savedIndex}, the saved index at its crash.
+   */
+  public boolean isWrongOnlyAfter(
+      long savedIndex, RecoveryObligation obligation, RecoveredState state) {
+    return outcomes != null && outcomes.isCorrectAt(savedIndex, obligation, state);
+  }
+
   /** Returns the violation of a recovery from {@code obligation} that ended in {@code failure}. */
   public Violation createRecoveryFailure(RecoveryObligation obligation, Event.Failed failure) {
     return LifecycleRules.createRecoveryFailure(obligation, failure);

@@ -43,4 +43,12 @@ public final class PreemptionCalls {
       scheduler.offerSwitch(object, site, pointHash);
     }
   }
+
+  /** Precedes the monitor of {@code object}, after that monitor's own point. */
+  public static void offerNestedSwitch(@Nullable Object object, String site) {
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null && object != null) {
+      scheduler.getMonitors().offerNestedSwitch(object, site);
+    }
+  }
 }

@@ -89,6 +89,9 @@ final class PreemptionRewriter extends ClassNode {
         if (isLibrary) {
           insertPoints(method);
         }
+        if (isLibrary && hasOwnThreads) {
+          insertNestedLockPoints(method);
+        }
       }
     }
     accept(next);
@@ -108,7 +111,6 @@ final class PreemptionRewriter extends ClassNode {
   }
 
   private void insertPoints(MethodNode method) {
-    String methodName = name.substring(name.lastIndexOf('/') + 1) + "." + method.name;
     String qualifiedName = name + "." + method.name;
     int line = 0;
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
@@ -129,7 +131,7 @@ final class PreemptionRewriter extends ClassNode {
       } else {
         continue;
       }
-      point.visitLdcInsn(methodName + "(" + sourceFile + ":" + line + ")");
+      point.visitLdcInsn(formatSite(method, ":" + line));
       point.visitLdcInsn(PreemptionPolicy.hashPoint(qualifiedName, getOperationName(instruction)));
       CallRewriter.emitRuntimeCall(
           point,
@@ -144,12 +146,40 @@ final class PreemptionRewriter extends ClassNode {
     if ((method.access & Opcodes.ACC_SYNCHRONIZED) != 0) {
       // ThreadRewriter enters the monitor after this point.
       MethodNode point = new MethodNode(Opcodes.ASM9);
-      point.visitLdcInsn(methodName + "(" + sourceFile + ")");
+      point.visitLdcInsn(formatSite(method, ""));
       point.visitLdcInsn(PreemptionPolicy.hashPoint(qualifiedName, ""));
       CallRewriter.emitRuntimeCall(point, PreemptionCalls.class, "offerSwitch", "(" + SITE);
       ThreadRewriter.expandSynchronizedMethod(name, method);
       method.instructions.insert(point.instructions);
     }
+  }
+
+  private void insertNestedLockPoints(MethodNode method) {
+    String position = "";
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      position = instruction instanceof LineNumberNode number ? ":" + number.line : position;
+      if (instruction.getOpcode() == Opcodes.MONITORENTER) {
+        MethodNode point = new MethodNode(Opcodes.ASM9);
+        point.visitInsn(Opcodes.DUP);
+        point.visitLdcInsn(formatSite(method, position));
+        CallRewriter.emitRuntimeCall(
+            point,
+            PreemptionCalls.class,
+            "offerNestedSwitch",
+            "(Ljava/lang/Object;Ljava/lang/String;)V");
+        method.instructions.insertBefore(instruction, point.instructions);
+      }
+    }
+  }
+
+  private String formatSite(MethodNode method, String position) {
+    return name.substring(name.lastIndexOf('/') + 1)
+        + "."
+        + method.name
+        + "("
+        + sourceFile
+        + position
+        + ")";
   }
 
   private static String getOperationName(AbstractInsnNode instruction) {

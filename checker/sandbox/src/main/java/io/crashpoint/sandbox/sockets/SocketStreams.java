@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.sockets;
 
+import io.crashpoint.sandbox.concurrent.PreemptionCalls;
+import io.crashpoint.sandbox.threads.PreemptionPolicy;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The streams of a socket, whose calls block as those of java.net or of a channel do. */
 final class SocketStreams {
+  private static final String WRITE_SITE = "a write to a socket's stream";
+  private static final int WRITE_POINT_HASH = PreemptionPolicy.hashPoint(WRITE_SITE, "write");
+  private static final int SHARED_WRITE_POINT_HASH =
+      PreemptionPolicy.hashPoint("a write to a socket that threads share", "write");
+
   private final IntSupplier timeoutSupplier;
   private final Connection connection;
   private final @Nullable SimulatedSocketChannel channel;
@@ -97,7 +104,10 @@ final class SocketStreams {
     }
   }
 
+  /** The caller names only {@link OutputStream}, so the rewriting cannot insert these points. */
   private void writeBytes(ByteBuffer source) throws IOException {
+    PreemptionCalls.offerSwitch(WRITE_SITE, WRITE_POINT_HASH);
+    PreemptionCalls.offerSwitch(connection, WRITE_SITE, SHARED_WRITE_POINT_HASH);
     if (channel != null) {
       channel.requireBlocking();
       channel.write(source);

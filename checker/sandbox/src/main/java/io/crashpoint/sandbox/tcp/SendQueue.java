@@ -79,7 +79,8 @@ final class SendQueue {
     long nowMicros = links.getNowMicros();
     while (!segments.isEmpty() && segments.element().arrivalMicros() <= nowMicros) {
       Segment segment = segments.element();
-      boolean dropped = !sender.canDeliver(segment.kind());
+      boolean dropped =
+          !sender.canDeliver(segment.kind()) || drawBackoff(nowMicros - segment.arrivalMicros());
       if (sender.isAborted() && (dropped || retransmissionMicros != 0)) {
         // Nothing is retransmitted. What follows a lost segment is useless, except for a reset.
         segments.removeIf(
@@ -102,5 +103,10 @@ final class SendQueue {
     if (!segments.isEmpty()) {
       scheduleDelivery(segments.element().arrivalMicros());
     }
+  }
+
+  private boolean drawBackoff(long stallMicros) {
+    return retransmissionMicros != 0
+        && links.drawBackoff(sender.host.getId(), sender.getRemoteHost().getId(), stallMicros);
   }
 }

@@ -34,6 +34,14 @@ public interface TcpLinks {
     return 120_000_000;
   }
 
+  /**
+   * Returns whether a connection that has been stalled for {@code stallMicros} omits one
+   * retransmission, which stands for a backoff beyond {@link #getMaxRetransmissionMicros}.
+   */
+  default boolean drawBackoff(int sender, int receiver, long stallMicros) {
+    return false;
+  }
+
   /** Called on the thread that has written {@code bytes} to another host. */
   default void recordWrite(int sender, int receiver, byte[] bytes) {}
 }

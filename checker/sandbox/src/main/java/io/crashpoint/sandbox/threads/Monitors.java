@@ -50,6 +50,32 @@ public final class Monitors {
     acquireMonitor(monitor, 1);
   }
 
+  /** Precedes the monitor of {@code object}. A deadlock needs a switch between two monitors. */
+  public void offerNestedSwitch(Object object, String site) {
+    if (newestMonitor == null) {
+      return;
+    }
+    ScheduledThread thread = scheduler.getCurrentThread();
+    Object held = null;
+    for (Monitor monitor = newestMonitor; monitor != null; monitor = monitor.older) {
+      if (monitor.owner == thread && monitor.object == object) {
+        return;
+      } else if (monitor.owner == thread && held == null) {
+        held = monitor.object;
+      }
+    }
+    if (held != null) {
+      scheduler.offerSwitch(
+          new PreemptionPolicy.LockPair(getLockClass(held), getLockClass(object)),
+          site,
+          PreemptionPolicy.NESTED_LOCK_POINT_HASH);
+    }
+  }
+
+  private static Class<?> getLockClass(Object object) {
+    return object instanceof Class<?> type ? type : object.getClass();
+  }
+
   public void exitMonitor(Object object) {
     Monitor monitor = findMonitor(object);
     // The handler of a synchronized block covers itself, so an exception here would loop forever.

@@ -6,6 +6,16 @@ import java.util.Collection;
 public interface PreemptionPolicy {
   long NO_SWITCH = -1;
 
+  /** The point at which a thread that holds a monitor enters another; its object is a pair. */
+  int NESTED_LOCK_POINT_HASH = hashPoint("a nested monitor", "");
+
+  /** The classes of a monitor that a thread holds, and of the one that it enters next. */
+  record LockPair(Class<?> held, Class<?> entered) {
+    public LockPair reverseOrder() {
+      return new LockPair(entered, held);
+    }
+  }
+
   /**
    * Returns the hash of the points of {@code methodName} that precede {@code operation}. It has no
    * line number, so an edit of the method leaves it.

@@ -164,6 +164,12 @@ record ResolvedProfile(
     return target.hasClients() && target.getProtocolProfile().claimLevel() == ClaimLevel.CLIENTS;
   }
 
+  /** Returns whether the nodes exchange bytes that nothing decodes. */
+  boolean hasOpaqueStreams() {
+    return target.usesSockets()
+        && !target.getProtocolProfile().claimLevel().includes(ClaimLevel.MESSAGES);
+  }
+
   /** Returns the entries that a node keeps behind its snapshot; 0 if the target does not say. */
   long getRetainedEntryCount(Settings settings, SortedMap<String, String> library) {
     LogRetention retention = target.getLogRetention(settings.createNodeSettings(library));

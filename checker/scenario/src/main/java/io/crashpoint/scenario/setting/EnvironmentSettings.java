@@ -160,6 +160,12 @@ public final class EnvironmentSettings {
           PERCENT,
           "0 | 0 0 0 50 | 0",
           "Share of restarts after which a node with simulated sockets has a new IP address, if the target supports it.");
+  public static final Setting<Boolean> BACKOFF =
+      GROUP.declareSetting(
+          "network.backoff",
+          BOOLEAN,
+          "false | false false true | false",
+          "With simulated sockets, each connection resumes at its own time after a partition, as with exponential backoff.");
 
   private EnvironmentSettings() {}
 }

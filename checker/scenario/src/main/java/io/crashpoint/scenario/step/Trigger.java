@@ -24,11 +24,14 @@ public enum Trigger {
   /** The node receives a snapshot chunk. */
   CHUNK,
   INSTALL_START,
-  INSTALL_END;
+  INSTALL_END,
+  /** A message, or a write to a socket, leaves the node or another one for it. */
+  MESSAGE;
 
   public boolean matchesEvent(Event event) {
     return switch (this) {
       case STORAGE_CALL -> event instanceof Event.StorageCalled;
+      case MESSAGE -> event instanceof Event.MessageSent;
       case START -> event instanceof Event.Started;
       case RECOVERY_END -> event instanceof Event.Recovered;
       case VOTE_REQUEST ->

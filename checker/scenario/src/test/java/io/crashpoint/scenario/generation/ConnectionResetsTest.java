@@ -12,6 +12,7 @@ import io.crashpoint.target.Target;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,38 @@ class ConnectionResetsTest {
         .noneMatch(Step.Redeliver.class::isInstance)
         .anyMatch(step -> step instanceof Step.ResetConnections reset && reset.afterBytes() == 0)
         .anyMatch(step -> step instanceof Step.ResetConnections reset && reset.afterBytes() > 0);
+  }
+
+  @Test
+  void serverWithOpaqueStreamsWaitsForMessagesAndRotatesItsMajority() {
+    List<Step> steps =
+        generateSteps(
+            new TestTarget() {
+              @Override
+              public boolean usesSockets() {
+                return true;
+              }
+
+              @Override
+              public ProtocolProfile getProtocolProfile() {
+                return ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.VOTERS);
+              }
+            });
+
+    assertThat(steps)
+        .filteredOn(Step.WaitFor.class::isInstance)
+        .map(step -> ((Step.WaitFor) step).event())
+        .contains(Trigger.MESSAGE, Trigger.INSTALL_START)
+        .doesNotContain(Trigger.CHUNK, Trigger.VOTE, Trigger.APPEND);
+    assertThat(IntStream.range(2, steps.size()))
+        .anyMatch(
+            index ->
+                steps.get(index - 2) instanceof Step.Isolate isolate
+                    && steps.get(index - 1) instanceof Step.Heal heal
+                    && heal.nodes().minus(isolate.nodes()).equals(heal.nodes())
+                    && steps.get(index) instanceof Step.WaitFor wait
+                    && wait.nodes().equals(heal.nodes())
+                    && wait.event() == Trigger.INSTALL_START);
   }
 
   @Test

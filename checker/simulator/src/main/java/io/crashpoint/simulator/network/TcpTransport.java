@@ -38,6 +38,7 @@ public final class TcpTransport implements TcpLinks {
   private static final List<Integer> BUFFER_BYTES = List.of(128 << 10, 128 << 10, 4 << 20);
 
   private static final int LINK_SLOT_COUNT = 256;
+  private static final int MAX_BACKOFF_ELECTION_TIMEOUTS = 16;
 
   private final RunContext context;
   private final Network network;
@@ -45,6 +46,7 @@ public final class TcpTransport implements TcpLinks {
   private final List<WriteListener> listeners = new ArrayList<>();
   private final KeyedRandom delays;
   private final KeyedRandom splits;
+  private final KeyedRandom backoffs;
   private final int nodeCount;
   private final int bufferBytes;
   private LinkFilter dropFilter = LinkFilter.NONE;
@@ -56,6 +58,7 @@ public final class TcpTransport implements TcpLinks {
     nodeCount = context.scenario().settings().getNodeCount();
     delays = context.createKeyedRandom("tcp-delays", 0, LINK_SLOT_COUNT);
     splits = context.createKeyedRandom("tcp-splits", 0, LINK_SLOT_COUNT);
+    backoffs = context.createKeyedRandom("tcp-backoffs", 0, LINK_SLOT_COUNT);
     bufferBytes = context.createRandom("tcp", 0).drawElement(BUFFER_BYTES);
   }
 
@@ -161,6 +164,19 @@ public final class TcpTransport implements TcpLinks {
   @Override
   public long getMaxRetransmissionMicros() {
     return context.getElectionTimeouts(1) / 2;
+  }
+
+  /**
+   * The mean wait is half of the stall, as with a timeout that doubles. It ends with the faults.
+   */
+  @Override
+  public boolean drawBackoff(int sender, int receiver, long stallMicros) {
+    return context.scenario().settings().getValue(EnvironmentSettings.BACKOFF)
+        && !network.isReliable()
+        && KeyedRandom.scaleNumber(
+                backoffs.drawNumber(Digests.combine(sender, receiver)),
+                Math.min(stallMicros, context.getElectionTimeouts(MAX_BACKOFF_ELECTION_TIMEOUTS)))
+            > 2 * getMaxRetransmissionMicros();
   }
 
   @Override

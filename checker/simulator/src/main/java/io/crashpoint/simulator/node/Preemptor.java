@@ -14,7 +14,9 @@ import io.crashpoint.trace.Digests;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +76,13 @@ public final class Preemptor implements PreemptionPolicy {
   private final long maxDelayMicros;
   private final boolean isDense;
 
-  /** The duration of a slow first execution; 0 if the run has none. */
-  private final long slowMethodMicros;
+  /** The duration of a slow first execution, or of a stop between two monitors. */
+  private final long longDelayMicros;
+
+  private final boolean hasSlowMethods;
+
+  /** For each pair of nested monitors, how often it was entered while its reverse was known. */
+  private final Map<LockPair, Integer> inversionCounts = new HashMap<>();
 
   private final BooleanSupplier isSettling;
   private final Consumer<ThreadSwitch> listener;
@@ -104,6 +111,7 @@ public final class Preemptor implements PreemptionPolicy {
   private int preemptibleTaskCount;
   private int maxThreadId;
   private int starvedThreadId;
+  private int inversionNumber;
 
   private static final class Usage {
     int threadId;
@@ -145,10 +153,9 @@ public final class Preemptor implements PreemptionPolicy {
     switchRate = 2 << random.nextInt(4);
     methodsPerChosenMethod =
         context.target().getThreadMode() == ThreadMode.SIMULATED ? 4 << random.nextInt(4) : 1;
-    slowMethodMicros =
-        policy == Preemption.STARVE && context.target().getThreadMode() == ThreadMode.SIMULATED
-            ? random.nextLong(context.getElectionTimeouts(MAX_SLOW_ELECTION_TIMEOUTS))
-            : 0;
+    boolean hasOwnThreads = context.target().getThreadMode() == ThreadMode.SIMULATED;
+    longDelayMicros = random.nextLong(context.getElectionTimeouts(MAX_SLOW_ELECTION_TIMEOUTS));
+    hasSlowMethods = policy == Preemption.STARVE && hasOwnThreads;
   }
 
   /** Returns null if the run preempts nothing. No switch is made once {@code isSettling} holds. */
@@ -184,6 +191,12 @@ public final class Preemptor implements PreemptionPolicy {
   @Override
   @SuppressWarnings("ReferenceEquality") // Threads share an object, not its value.
   public boolean noteAccess(ScheduledThread thread, Object object, String site) {
+    if (object instanceof LockPair pair) {
+      inversionNumber =
+          inversionCounts.merge(
+              pair, inversionCounts.containsKey(pair.reverseOrder()) ? 1 : 0, Integer::sum);
+      return inversionNumber > 0;
+    }
     // Most objects are used once, and their first identity hash code is slow.
     int slot = site.hashCode() & (SLOT_COUNT - 1);
     if (lastObjects[slot] != object) {
@@ -219,7 +232,13 @@ public final class Preemptor implements PreemptionPolicy {
       boolean isContended) {
     long identity = pointIdentities.drawNumber(Digests.combine(0, pointHash));
     int methodHash = PreemptionPolicy.getMethodHash(pointHash);
-    Kind kind = drawsSwitches ? drawSwitch(thread, runnableThreads, methodHash, isContended) : null;
+    Kind kind = null;
+    if (drawsSwitches) {
+      kind =
+          pointHash == NESTED_LOCK_POINT_HASH
+              ? drawInversionSwitch(identity)
+              : drawSwitch(thread, runnableThreads, methodHash, isContended);
+    }
     if (kind == null || !filter.keepsMethod(createMethodId(methodHash))) {
       kind = findListedSwitch(identity);
     }
@@ -231,7 +250,7 @@ public final class Preemptor implements PreemptionPolicy {
     long delayMicros =
         switch (kind) {
           case DELAY -> drawDelay(identity);
-          case LONG_DELAY -> slowMethodMicros;
+          case LONG_DELAY -> longDelayMicros;
           case YIELD, METHOD -> 0;
         };
     listener.accept(
@@ -258,6 +277,11 @@ public final class Preemptor implements PreemptionPolicy {
     return listedIds[index] == SwitchFilter.createId(identity, kind) ? kind : null;
   }
 
+  /** The thread waits with one monitor held, for another that takes both in the reverse order. */
+  private @Nullable Kind drawInversionSwitch(long identity) {
+    return drawNumber(identity, 4) % (inversionNumber + 1) == 0 ? Kind.LONG_DELAY : null;
+  }
+
   /** Returns the switch that the policy draws for the next point of a method, or null. */
   private @Nullable Kind drawSwitch(
       ScheduledThread thread,
@@ -268,7 +292,7 @@ public final class Preemptor implements PreemptionPolicy {
     int occurrence = ++pointCounts[slot];
     // Class loading and lazy initialization can make a first execution outlast a timeout.
     boolean isSlow =
-        slowMethodMicros > 0
+        hasSlowMethods
             && recordFirstExecution(slot)
             && drawNumber(methodHash, -2) % METHODS_PER_SLOW_METHOD == 0;
     boolean isDue = --skipCounts[slot] < 0 || (isSlow && occurrence == 1);

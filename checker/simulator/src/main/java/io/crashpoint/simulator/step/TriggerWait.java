@@ -2,6 +2,7 @@ package io.crashpoint.simulator.step;
 
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.Trigger;
 import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.trace.Event;
@@ -35,7 +36,11 @@ final class TriggerWait implements GroupTrace.EventObserver {
 
   @Override
   public void observeEvent(int node, Event event) {
-    if (NodeSet.contains(nodes, node) && step.event().matchesEvent(event)) {
+    boolean isReceiver =
+        step.event() == Trigger.MESSAGE
+            && event instanceof Event.MessageSent sent
+            && NodeSet.contains(nodes, sent.receiver());
+    if ((isReceiver || NodeSet.contains(nodes, node)) && step.event().matchesEvent(event)) {
       eventCount++;
     }
   }

@@ -12,6 +12,7 @@ import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.scenario.step.Trigger;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -25,6 +26,7 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.step.StepRunner;
 import io.crashpoint.simulator.workload.Clients;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -229,6 +231,55 @@ class TcpTransportTest {
     advanceSeconds(1);
 
     assertThat(read.getNow(null)).isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backoffDelaysBytesAfterAPartitionUntilTheFaultsEnd(boolean reliable) {
+    connectNodes("network: {backoff: true}");
+    cluster.getNetwork().setReliable(reliable);
+    int lateCount = 0;
+    for (int round = 0; round < 10; round++) {
+      cluster.getNetwork().blockLinks(0b01, 0b10);
+      writeBytes(nodeA, client, new byte[] {7});
+      CompletableFuture<?> read = readByte(nodeB, server);
+      cluster.getNetwork().connectNodes(0b11);
+      context.queue().advanceTime(context.getElectionTimeouts(1));
+      lateCount += read.isDone() ? 0 : 1;
+      advanceSeconds(60);
+      assertThat(read.getNow(null)).isEqualTo(7);
+    }
+
+    assertThat(lateCount).isBetween(reliable ? 0 : 5, reliable ? 0 : 10);
+  }
+
+  @Test
+  void waitForMessagesCountsBothDirections() {
+    connectNodes("");
+    long startMicros = context.queue().getNowMicros();
+    for (int index = 1; index <= 3; index++) {
+      ClusterNode sender = index == 1 ? nodeB : nodeA;
+      Socket socket = index == 1 ? server : client;
+      context
+          .queue()
+          .scheduleAt(
+              startMicros + index * 1000L,
+              () -> sender.findIncarnation().submitTask(() -> writeByte(socket)));
+    }
+
+    runStep(
+        new Step.WaitFor(
+            Trigger.MESSAGE, Nodes.createSingleton(1), 2, Duration.ofSeconds(1), true));
+
+    assertThat(context.queue().getNowMicros() - startMicros).isBetween(2000L, 2999L);
+  }
+
+  private static void writeByte(Socket socket) {
+    try {
+      socket.getOutputStream().write(1);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   @Test

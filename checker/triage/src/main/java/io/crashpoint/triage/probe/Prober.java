@@ -34,6 +34,7 @@ public final class Prober {
    * The outcome of one probe.
    *
    * @param findingId the id of the violation that it shows, or empty
+   * @param needsLaterHistory whether only what was saved after the crash point makes it one
    * @param shape the recovered state relative to the node's promises
    * @param repairs the kinds of mutating call that recovery made
    * @param leftovers the files that it left
@@ -41,6 +42,7 @@ public final class Prober {
    */
   public record Probe(
       String findingId,
+      boolean needsLaterHistory,
       long shape,
       long repairs,
       long leftovers,
@@ -103,11 +105,20 @@ public final class Prober {
                   point.validator().createRecoveryFailure(point.obligation(), failure),
                   recovery.failureSite());
       return new Probe(
-          findingId, failure.kind().ordinal(), recovery.repairHash(), leftovers, List.of());
+          findingId,
+          /* needsLaterHistory= */ false,
+          failure.kind().ordinal(),
+          recovery.repairHash(),
+          leftovers,
+          List.of());
     }
     RecoveryCheck check = point.validator().checkRecovery(point.obligation(), recovery.state());
     return new Probe(
         check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
+        check.violation() != null
+            && point
+                .validator()
+                .isWrongOnlyAfter(point.savedIndex(), point.obligation(), recovery.state()),
         check.shape(),
         recovery.repairHash(),
         leftovers,
