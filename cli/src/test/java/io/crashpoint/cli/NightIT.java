@@ -91,11 +91,11 @@ class NightIT {
 
     long seed = listSchedules("first").get(0).seed();
     assertThat(listSchedules("same"))
-        .allMatch(schedule -> schedule.seed() == schedule.getGeneratorSeed());
+        .allMatch(schedule -> schedule.generation().timingVariant() == 0);
     assertThat(listSchedules("changed"))
-        .filteredOn(schedule -> schedule.seed() != schedule.getGeneratorSeed())
+        .filteredOn(schedule -> schedule.generation().timingVariant() != 0)
         .hasSizeGreaterThan(40)
-        .allMatch(schedule -> schedule.getGeneratorSeed() == seed);
+        .allMatch(schedule -> schedule.seed() == seed);
   }
 
   @Test

@@ -4,9 +4,10 @@ import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.scenario.generation.FocusedRun;
-import io.crashpoint.scenario.generation.Swarm;
 import io.crashpoint.scenario.seed.Branch;
+import io.crashpoint.scenario.seed.Generation;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Fault;
@@ -15,6 +16,7 @@ import io.crashpoint.scenario.step.RandomStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,30 +111,29 @@ final class ProfileQueue {
   }
 
   PlannedRun chooseRun() {
-    return chooseRun(0);
+    return chooseRun(
+        () -> random.drawWeighted(List.of(Generator.values()), generator -> generator.weight));
   }
 
   /** Like {@link #chooseRun()}, but a focused run is one race. */
   PlannedRun chooseShortRun() {
-    return chooseRun(FocusedRun.SHORT_RUN_BITS);
+    return chooseRun(() -> Generator.SINGLE_RACE);
   }
 
-  private PlannedRun chooseRun(long focusedSeedBits) {
+  private PlannedRun chooseRun(Supplier<Generator> focusedGenerator) {
     if (!required.isEmpty()) {
       return required.remove();
     }
 
     if (focusPermitted && random.drawPercent(config.getLong(Option.FOCUSED_PERCENT))) {
-      return new PlannedRun(
-          Schedule.createFresh(profileIndex, createSeed() | FocusedRun.SEED_BIT | focusedSeedBits),
-          0);
+      return new PlannedRun(createSchedule(focusedGenerator.get()), 0);
     }
     PlannedRun entry =
         random.drawPercent(config.getLong(Option.GUIDED_PERCENT)) ? pollGuided() : null;
     if (entry != null) {
       return entry;
     }
-    return new PlannedRun(Schedule.createFresh(profileIndex, createSeed()), 0);
+    return new PlannedRun(createSchedule(Generator.PLAIN), 0);
   }
 
   /**
@@ -140,18 +141,16 @@ final class ProfileQueue {
    * at this run's.
    */
   PlannedRun createEnlargedRun() {
-    return new PlannedRun(Schedule.createFresh(profileIndex, createSeed()).withEnlargement(), 0);
+    return new PlannedRun(createSchedule(Generator.PLAIN).withEnlargement(), 0);
   }
 
-  private long createSeed() {
+  private Schedule createSchedule(Generator generator) {
     // 49 bits are 7 bytes of a printed seed.
     long seed = random.nextLong() >>> 15;
-    if (!config.profiles().get(profileIndex).isGenerated()) {
-      return seed;
-    }
-    return random.drawPercent(config.getLong(Option.SWARM_PERCENT))
-        ? seed | Swarm.SEED_BIT
-        : seed & ~Swarm.SEED_BIT;
+    boolean swarm =
+        config.profiles().get(profileIndex).isGenerated()
+            && random.drawPercent(config.getLong(Option.SWARM_PERCENT));
+    return Schedule.createFresh(profileIndex, seed, new Generation(generator, swarm, 0));
   }
 
   private boolean hasOneScenario() {

@@ -22,7 +22,7 @@ final class SweepTimings {
    */
   static @Nullable Schedule createRetry(CampaignConfig config, RunTask run, Verdict verdict) {
     Schedule schedule = run.schedule();
-    long nextVariant = schedule.getTimingVariant() + 1;
+    long nextVariant = schedule.generation().timingVariant() + 1;
     return isListingRun(config, run)
             && (verdict == Verdict.VIOLATION || verdict == Verdict.INCONCLUSIVE)
             && config.profiles().get(schedule.profileIndex()).scenarioSeed() == null
@@ -37,7 +37,7 @@ final class SweepTimings {
    */
   static boolean isFailedRetry(CampaignConfig config, RunTask run, Verdict verdict) {
     return isListingRun(config, run)
-        && run.schedule().getTimingVariant() > 0
+        && run.schedule().generation().timingVariant() > 0
         && verdict != Verdict.PASS;
   }
 

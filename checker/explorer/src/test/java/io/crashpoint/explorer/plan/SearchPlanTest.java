@@ -13,7 +13,7 @@ import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.generation.FocusedRun;
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Phase;
@@ -75,7 +75,7 @@ class SearchPlanTest {
   private static long countShortRuns(CampaignConfig config, SearchTask task) {
     return Stream.generate(new TaskPlanner(config, task)::planNextRun)
         .limit(task.runCount())
-        .filter(run -> (~run.schedule().seed() & FocusedRun.SHORT_RUN_BITS) == 0)
+        .filter(run -> run.schedule().generation().generator() == Generator.SINGLE_RACE)
         .count();
   }
 
@@ -148,7 +148,9 @@ class SearchPlanTest {
     runSearch("runs: 1000\n" + config, run -> createResult(run, Verdict.PASS));
 
     assertThat(
-            runs.stream().filter(run -> (run.schedule().seed() & FocusedRun.SEED_BIT) != 0).count())
+            runs.stream()
+                .filter(run -> run.schedule().generation().generator().isFocused())
+                .count())
         .isBetween(minimum, maximum);
   }
 

@@ -30,10 +30,10 @@ class SweepTimingsTest {
         config,
         task -> {
           if (!task.schedule().faults().isEmpty()) {
-            crashedSeeds.add(task.schedule().seed());
+            crashedSeeds.add(task.schedule().computeTimingSeed());
             return createResult(task, crashVerdict);
           }
-          crashFreeSeeds.add(task.schedule().seed());
+          crashFreeSeeds.add(task.schedule().computeTimingSeed());
           return createResult(
               task,
               crashFreeSeeds.size() <= failureCount ? failureVerdict : Verdict.PASS,

@@ -22,9 +22,9 @@ import java.util.Objects;
  */
 public final class Distribution {
   /**
-   * The choices of a setting in each {@link RunKind}, and its extreme values in a swarm run. Each
-   * listed value is equally likely, and {@code 0*3} lists 0 three times. A quotation mark repeats
-   * the cell to its left, and an empty cell leaves the setting as it was drawn.
+   * The choices of a setting for each focused {@link Generator}, and its extreme values in a swarm
+   * run. Each listed value is equally likely, and {@code 0*3} lists 0 three times. A quotation mark
+   * repeats the cell to its left, and an empty cell leaves the setting as it was drawn.
    */
   private static final String SETTINGS =
       """
@@ -74,35 +74,11 @@ public final class Distribution {
       faults.steady_state_percent   | 10                     | 30       | 10         | 10    |
       """;
 
+  /** A generator without a column uses the first. */
+  private static final List<Generator> COLUMNS =
+      List.of(Generator.RACES, Generator.MIXED, Generator.LARGE_SIZE, Generator.CYCLE);
+
   private static final Map<Setting<?>, List<List<?>>> CELLS_BY_SETTING = parseTable();
-
-  /** The kinds of focused run. */
-  public enum RunKind {
-    /** Only races. */
-    RACES(36, FaultSettings.RANDOM_STEPS, 3, 5),
-    /** Several rare features, each drawn independently. */
-    MIXED(40, FaultSettings.RANDOM_STEPS, 0, 2),
-    /** One large size. It has a kind of its own, because it multiplies the cost of other steps. */
-    LARGE_SIZE(13, TrafficSettings.LARGE_SIZE_PERCENT, 1, 1),
-    /** Faults that are repeated. */
-    CYCLE(11, FaultSettings.CYCLE_PERCENT, 0, 0);
-
-    public final int weight;
-
-    /** A profile that gives this setting gets {@link #RACES} in place of this kind. */
-    @SuppressWarnings("ImmutableEnumChecker") // A setting is immutable.
-    public final Setting<Long> setting;
-
-    public final int minRaceCount;
-    public final int maxRaceCount;
-
-    RunKind(int weight, Setting<Long> setting, int minRaceCount, int maxRaceCount) {
-      this.weight = weight;
-      this.setting = setting;
-      this.minRaceCount = minRaceCount;
-      this.maxRaceCount = maxRaceCount;
-    }
-  }
 
   /** The fault cycles of a run that has any. */
   public static final int CYCLE_COUNT = 3;
@@ -222,14 +198,17 @@ public final class Distribution {
 
   private Distribution() {}
 
-  /** Returns the choices of {@code setting} in a run of {@code kind}; empty leaves it as drawn. */
-  public static List<?> listChoices(Setting<?> setting, RunKind kind) {
-    return listCell(setting, kind.ordinal());
+  /**
+   * Returns the choices of {@code setting} for a focused {@code generator}; empty leaves it as
+   * drawn.
+   */
+  public static List<?> listChoices(Setting<?> setting, Generator generator) {
+    return listCell(setting, Math.max(0, COLUMNS.indexOf(generator)));
   }
 
   /** Returns the extreme values of {@code setting}, which may be none. */
   public static List<?> listExtremes(Setting<?> setting) {
-    return listCell(setting, RunKind.values().length);
+    return listCell(setting, COLUMNS.size());
   }
 
   private static List<?> listCell(Setting<?> setting, int column) {

@@ -12,10 +12,7 @@ import java.util.Set;
  * extreme. A fault that is always present hides the bugs that need its absence, such as a long
  * uptime or an undisturbed transfer. A setting that the profile gives keeps its own choices.
  */
-public final class Swarm {
-  /** A generated run whose seed has this bit is a swarm run. */
-  public static final long SEED_BIT = 1L << 48;
-
+final class Swarm {
   private Swarm() {}
 
   /** Returns {@code drawn} with each setting in {@code free} off, extreme or unchanged. */

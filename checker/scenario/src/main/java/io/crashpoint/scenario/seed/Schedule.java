@@ -1,6 +1,5 @@
 package io.crashpoint.scenario.seed;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Mask;
 import java.util.List;
@@ -22,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Schedule(
     int profileIndex,
     long seed,
+    Generation generation,
     List<Branch> branches,
     List<Fault> faults,
     @Nullable Reduction reduction,
@@ -29,29 +29,28 @@ public record Schedule(
     boolean faultsOptional,
     List<Mask> masks) {
 
-  /** The bits of a generated run's seed from this one on choose only its timing variant. */
+  /** A timing variant changes bits that a drawn seed does not use. */
   private static final int VARIANT_SHIFT = 50;
 
-  /** A schedule that release 0.1.0 stored has no {@code masks}. */
+  /** A schedule that an earlier release stored has no {@code generation} or {@code masks}. */
   public Schedule {
+    generation = Objects.requireNonNullElse(generation, Generation.PLAIN);
     masks = Objects.requireNonNullElse(masks, List.of());
   }
 
-  /** Returns the schedule of a fresh seed. */
+  /** Returns the schedule of a fresh seed of {@link Generation#PLAIN}. */
   public static Schedule createFresh(int profileIndex, long seed) {
-    return new Schedule(profileIndex, seed, List.of(), List.of(), null, false, false, List.of());
+    return createFresh(profileIndex, seed, Generation.PLAIN);
   }
 
-  /** Returns the part of a generated run's seed that draws its settings and steps. */
-  @JsonIgnore
-  public long getGeneratorSeed() {
-    return seed & ((1L << VARIANT_SHIFT) - 1);
+  public static Schedule createFresh(int profileIndex, long seed, Generation generation) {
+    return new Schedule(
+        profileIndex, seed, generation, List.of(), List.of(), null, false, false, List.of());
   }
 
-  /** Returns the {@code number} of {@link #createTimingVariant}, or 0 for a fresh seed. */
-  @JsonIgnore
-  public long getTimingVariant() {
-    return seed >>> VARIANT_SHIFT;
+  /** Returns the seed of the run's delays and values. */
+  public long computeTimingSeed() {
+    return seed ^ (generation.timingVariant() << VARIANT_SHIFT);
   }
 
   /**
@@ -59,7 +58,8 @@ public record Schedule(
    * depend on {@code number}.
    */
   public Schedule createTimingVariant(long number) {
-    return createFresh(profileIndex, getGeneratorSeed() | number << VARIANT_SHIFT);
+    return createFresh(
+        profileIndex, seed, new Generation(generation.generator(), generation.swarm(), number));
   }
 
   /**
@@ -73,13 +73,29 @@ public record Schedule(
   public Schedule withoutLastBranch() {
     List<Branch> earlier = branches.subList(0, Math.max(0, branches.size() - 1));
     return new Schedule(
-        profileIndex, seed, earlier, faults, reduction, enlarged, faultsOptional, masks);
+        profileIndex,
+        seed,
+        generation,
+        earlier,
+        faults,
+        reduction,
+        enlarged,
+        faultsOptional,
+        masks);
   }
 
   public Schedule withBranch(Branch branch) {
     List<Branch> allBranches = Stream.concat(branches.stream(), Stream.of(branch)).toList();
     return new Schedule(
-        profileIndex, seed, allBranches, faults, reduction, enlarged, faultsOptional, masks);
+        profileIndex,
+        seed,
+        generation,
+        allBranches,
+        faults,
+        reduction,
+        enlarged,
+        faultsOptional,
+        masks);
   }
 
   /**
@@ -87,12 +103,14 @@ public record Schedule(
    * calls.
    */
   public Schedule withEnlargement() {
-    return new Schedule(profileIndex, seed, branches, faults, reduction, true, true, List.of());
+    return new Schedule(
+        profileIndex, seed, generation, branches, faults, reduction, true, true, List.of());
   }
 
   /** Returns this schedule for another build, without the masks for the bugs of this one. */
   public Schedule withOptionalFaults() {
-    return new Schedule(profileIndex, seed, branches, faults, reduction, enlarged, true, List.of());
+    return new Schedule(
+        profileIndex, seed, generation, branches, faults, reduction, enlarged, true, List.of());
   }
 
   /** Returns this schedule with {@code addedFaults} after its own. */
@@ -102,16 +120,40 @@ public record Schedule(
 
   public Schedule withFaults(List<Fault> otherFaults) {
     return new Schedule(
-        profileIndex, seed, branches, otherFaults, reduction, enlarged, faultsOptional, masks);
+        profileIndex,
+        seed,
+        generation,
+        branches,
+        otherFaults,
+        reduction,
+        enlarged,
+        faultsOptional,
+        masks);
   }
 
   public Schedule withReduction(Reduction otherReduction) {
     return new Schedule(
-        profileIndex, seed, branches, faults, otherReduction, enlarged, faultsOptional, masks);
+        profileIndex,
+        seed,
+        generation,
+        branches,
+        faults,
+        otherReduction,
+        enlarged,
+        faultsOptional,
+        masks);
   }
 
   public Schedule withMasks(List<Mask> otherMasks) {
     return new Schedule(
-        profileIndex, seed, branches, faults, reduction, enlarged, faultsOptional, otherMasks);
+        profileIndex,
+        seed,
+        generation,
+        branches,
+        faults,
+        reduction,
+        enlarged,
+        faultsOptional,
+        otherMasks);
   }
 }

@@ -4,6 +4,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
@@ -41,6 +42,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
   private static final String PREFIX = "s" + VERSION;
   private static final int ENLARGED_FLAG = 1;
   private static final int FAULTS_OPTIONAL_FLAG = 2;
+  private static final int SWARM_FLAG = 4;
   private static final int MASKS_FLAG = 64;
   private static final int MAX_LENGTH = 100_000;
   private static final int LEVEL_COUNT = Reduction.MAX_LEVEL + 1;
@@ -58,7 +60,10 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         profileTag,
         schedule.profileIndex(),
         schedule.seed(),
+        schedule.generation().generator().ordinal(),
+        schedule.generation().timingVariant(),
         (schedule.enlarged() ? ENLARGED_FLAG : 0)
+            | (schedule.generation().swarm() ? SWARM_FLAG : 0)
             | (schedule.masks().isEmpty() ? 0 : MASKS_FLAG)
             | (schedule.faultsOptional() ? FAULTS_OPTIONAL_FLAG : 0),
         schedule.branches().size());
@@ -149,6 +154,8 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
     int profileTag = readInt(input);
     int profileIndex = readInt(input);
     long seed = readLong(input);
+    Generator generator = Generator.values()[readInt(input)];
+    long timingVariant = readLong(input);
     int flags = readInt(input);
     List<Branch> branches =
         readList(input, () -> new Branch(readInt(input), readInt(input), readInt(input)));
@@ -172,6 +179,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         new Schedule(
             profileIndex,
             seed,
+            new Generation(generator, (flags & SWARM_FLAG) != 0, timingVariant),
             branches,
             faults,
             reduction,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.distribution.Distribution;
+import io.crashpoint.scenario.distribution.Generator;
+import io.crashpoint.scenario.seed.Generation;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultSettings;
@@ -34,8 +36,7 @@ class FocusedRunTest {
   private static List<Scenario> listScenarios(String text, Target target) {
     ScenarioFactory factory = createFactory(text, target);
     return IntStream.range(0, 600)
-        .mapToObj(
-            seed -> factory.createScenario(Schedule.createFresh(0, seed | FocusedRun.SEED_BIT)))
+        .mapToObj(seed -> factory.createScenario(TestSchedules.createFocused(seed)))
         .toList();
   }
 
@@ -100,7 +101,7 @@ class FocusedRunTest {
             setting -> setting.isGeneratorInput() && !setting.equals(ClusterSettings.FULL_SIZE))
         .noneMatch(
             setting ->
-                Distribution.listChoices(setting, Distribution.RunKind.RACES).isEmpty()
+                Distribution.listChoices(setting, Generator.RACES).isEmpty()
                     && Distribution.listExtremes(setting).isEmpty());
   }
 
@@ -141,7 +142,7 @@ class FocusedRunTest {
   @Test
   void aTimingVariantDiffersOnlyInItsSeed() {
     ScenarioFactory factory = createFactory("seed: 1", TARGET);
-    Schedule schedule = Schedule.createFresh(0, 5 | Swarm.SEED_BIT | FocusedRun.SEED_BIT);
+    Schedule schedule = Schedule.createFresh(0, 5, new Generation(Generator.MIXED, true, 0));
     Scenario original = factory.createScenario(schedule);
     Scenario variant = factory.createScenario(schedule.createTimingVariant(3));
     assertThat(variant.steps()).isEqualTo(original.steps());

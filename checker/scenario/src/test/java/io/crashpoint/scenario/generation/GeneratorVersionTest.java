@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.scenario.seed.Branch;
+import io.crashpoint.scenario.seed.Generation;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.target.Capability;
@@ -34,7 +36,9 @@ class GeneratorVersionTest {
     CRC32 checksum = new CRC32();
     for (int index = 0; index < SEED_COUNT; index++) {
       long seed = random.nextLong(Long.MAX_VALUE);
-      Schedule small = Schedule.createFresh(0, seed);
+      Generator generator = random.drawElement(List.of(Generator.values()));
+      Schedule small =
+          Schedule.createFresh(0, seed, new Generation(generator, random.nextBoolean(), index % 3));
       for (Schedule schedule :
           List.of(
               small,

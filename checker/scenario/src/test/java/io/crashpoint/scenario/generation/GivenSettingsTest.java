@@ -116,8 +116,10 @@ class GivenSettingsTest {
     ScenarioFactory factory =
         new ScenarioFactory(ConfigReader.parse("test.yaml", text), TARGET, "build");
     return LongStream.range(0, 300)
-        .flatMap(seed -> LongStream.of(seed, seed | FocusedRun.SEED_BIT))
-        .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
+        .boxed()
+        .flatMap(
+            seed -> Stream.of(Schedule.createFresh(0, seed), TestSchedules.createFocused(seed)))
+        .map(factory::createScenario)
         .toList();
   }
 

@@ -54,9 +54,7 @@ class ScenarioFactoryTest {
   private static List<Settings> listSwarmSettings(String text, Target target) {
     ScenarioFactory factory = createFactory(text, target);
     return IntStream.range(0, SEED_COUNT)
-        .mapToObj(
-            seed ->
-                factory.createScenario(Schedule.createFresh(0, seed | Swarm.SEED_BIT)).settings())
+        .mapToObj(seed -> factory.createScenario(TestSchedules.createSwarm(seed)).settings())
         .toList();
   }
 

@@ -98,7 +98,7 @@ class SizePlannerTest {
         createFactory("traffic: {large_size_percent: 100" + givenSetting + "}", unlimited);
     long maxBurstCount = 0;
     for (long seed = 0; seed < 5_000; seed++) {
-      Scenario run = factory.createScenario(Schedule.createFresh(0, seed | Swarm.SEED_BIT));
+      Scenario run = factory.createScenario(TestSchedules.createSwarm(seed));
       long burstCount =
           run.steps().stream()
               .mapToLong(step -> step instanceof Step.Burst burst ? burst.count() : 0)

@@ -7,6 +7,7 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
@@ -32,7 +33,7 @@ class SeedTokenTest {
               Duration.ofMillis(20),
               Nodes.ALL));
   private static final Schedule SCHEDULE =
-      Schedule.createFresh(3, -7)
+      Schedule.createFresh(3, -7, new Generation(Generator.CYCLE, true, 300))
           .withFault(FAULT, new Branch(9, 1, 1234))
           .withReduction(
               new Reduction(
@@ -55,7 +56,7 @@ class SeedTokenTest {
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
         .hasToString(
-            "s575uvBbQkA_n__________wEAAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwL76g");
+            "s575uvBbQkA_n__________wEFrAIEAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwINcA");
   }
 
   @ParameterizedTest

@@ -97,6 +97,7 @@ final class Candidate {
     return new Schedule(
         base.profileIndex(),
         base.seed(),
+        base.generation(),
         base.branches(),
         List.of(),
         reduction,

@@ -1,0 +1,45 @@
+package io.crashpoint.scenario.distribution;
+
+import io.crashpoint.scenario.setting.FaultSettings;
+import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.TrafficSettings;
+
+/**
+ * The ways to generate a run's steps. All but the first make a focused run: a short run with little
+ * traffic. Seeds hold the ordinals.
+ */
+public enum Generator {
+  /** Step templates in the numbers that the settings give. */
+  PLAIN(0, FaultSettings.RANDOM_STEPS, 0, 0),
+  /** One race, which gives a short finding. */
+  SINGLE_RACE(0, FaultSettings.RANDOM_STEPS, 1, 1),
+  /** Only races. */
+  RACES(36, FaultSettings.RANDOM_STEPS, 3, 5),
+  /** Several rare features, each drawn independently. */
+  MIXED(40, FaultSettings.RANDOM_STEPS, 0, 2),
+  /** One large size. It has its own generator, because it multiplies the cost of other steps. */
+  LARGE_SIZE(13, TrafficSettings.LARGE_SIZE_PERCENT, 1, 1),
+  /** Faults that are repeated to show leaks. */
+  CYCLE(11, FaultSettings.CYCLE_PERCENT, 0, 0);
+
+  /** Its share of a campaign's focused runs. */
+  public final int weight;
+
+  /** A profile that gives this setting gets {@link #RACES} in place of this generator. */
+  @SuppressWarnings("ImmutableEnumChecker") // A setting is immutable.
+  public final Setting<Long> setting;
+
+  public final int minRaceCount;
+  public final int maxRaceCount;
+
+  Generator(int weight, Setting<Long> setting, int minRaceCount, int maxRaceCount) {
+    this.weight = weight;
+    this.setting = setting;
+    this.minRaceCount = minRaceCount;
+    this.maxRaceCount = maxRaceCount;
+  }
+
+  public boolean isFocused() {
+    return this != PLAIN;
+  }
+}
