@@ -26,6 +26,7 @@ final class Deadlocks {
 
   private static final int MAX_WAITER_COUNT = 4;
   private static final int MAX_FRAME_COUNT = 8;
+  private static final int MAX_CAPTURED_FRAME_COUNT = 64;
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -153,6 +154,15 @@ final class Deadlocks {
             .toList());
   }
 
+  /** See {@link BlockedThread#captureWaitingThreads}. */
+  List<BlockedThread> listWaitingThreads() {
+    List<ScheduledThread> waiting =
+        liveThreads.stream().filter(thread -> thread.waitKind != null && thread.stack != null).toList();
+    return host.isAlive() && scheduler.captureStacks(waiting)
+        ? waiting.stream().map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames)).toList()
+        : List.of();
+  }
+
   private List<BlockedThread> captureThreads(List<ScheduledThread> threads) {
     return threads.isEmpty() || !scheduler.captureStacks(threads)
         ? List.of()
@@ -169,7 +179,7 @@ final class Deadlocks {
 
   private static List<BlockedThread> describeThreads(List<ScheduledThread> threads) {
     return threads.stream()
-        .map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames))
+        .map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames.stream().limit(MAX_FRAME_COUNT).toList()))
         .toList();
   }
 
@@ -202,7 +212,7 @@ final class Deadlocks {
             frames ->
                 frames
                     .filter(Sandbox::isTargetFrame)
-                    .limit(MAX_FRAME_COUNT)
+                    .limit(MAX_CAPTURED_FRAME_COUNT)
                     .map(StackWalker.StackFrame::toStackTraceElement)
                     .toList());
   }

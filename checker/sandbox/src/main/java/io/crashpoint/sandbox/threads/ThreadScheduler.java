@@ -44,7 +44,7 @@ public final class ThreadScheduler implements NodeProcess {
   private final Monitors monitors = new Monitors(this);
   private final StaticFieldTable staticFields = new StaticFieldTable(this);
   private final JdkGlobals globals = new JdkGlobals();
-  private final Deadlocks deadlocks;
+  final Deadlocks deadlocks;
   private final Runnable dispatchAction = this::dispatchOnSchedule;
   private @Nullable ScheduledThread current;
   private @Nullable PreemptionPolicy preemptionPolicy;

@@ -97,6 +97,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     } else {
       FailureClassifier.recordUnsupportedCall(exception, context);
       exceptions.addUncaught(exception);
+      host.reportException(exception);
       incarnation.writeLog("Exception in thread \"" + threadName + "\" ");
       exception.printStackTrace(ConsoleStream.getStream());
     }
@@ -110,6 +111,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       handleTaskException(exception);
     }
     exceptions.addCaught(exception);
+    host.reportException(exception);
   }
 
   LoopBudget getLoopBudget() {

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.recording;
 
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
@@ -150,6 +151,11 @@ public final class Recorder {
       }
     }
     return false;
+  }
+
+  public void recordThreadSwitch(ThreadSwitch threadSwitch) {
+    statistics.noteThreadSwitch(threadSwitch);
+    listener.onThreadSwitch(queue.getNowMicros(), threadSwitch);
   }
 
   /** Halts the run, which then ends with {@code error} and without a verdict. */

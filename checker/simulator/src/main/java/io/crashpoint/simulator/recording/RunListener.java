@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.recording;
 
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
@@ -22,6 +23,12 @@ public interface RunListener {
   default void onCrashPoint(CrashPoint point) {}
 
   default void onFault(InjectedFault fault) {}
+
+  /** Called on the preempted thread, before it stops. */
+  default void onThreadSwitch(long timeMicros, ThreadSwitch threadSwitch) {}
+
+  /** Called for each handler that catches {@code exception}, and if it ends a thread. */
+  default void onException(long timeMicros, int node, Throwable exception) {}
 
   /** Called when an incarnation stops by itself, before its event. */
   default void onFailure(int node, FailureCause cause) {}

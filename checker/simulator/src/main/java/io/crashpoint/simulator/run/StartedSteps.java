@@ -18,6 +18,7 @@ public final class StartedSteps {
   private int stepCount;
   private long callCount;
   private long workloadBytes;
+  private long salt;
 
   /** Null until it is needed. */
   private @Nullable Scenario prefix;
@@ -33,9 +34,18 @@ public final class StartedSteps {
     prefix = null;
     // The shrinker replaces an armed fault with an addressed one, which must not change the run.
     if (stepCount > 0 && !scenario.steps().get(stepCount - 1).isArmedFault()) {
-      long key = keys.createKey(scenario.steps().get(stepCount - 1));
+      long key = keys.createKey(scenario.steps().get(stepCount - 1)) ^ salt;
       keyListeners.forEach(listener -> listener.accept(key));
     }
+  }
+
+  /**
+   * Makes all later draws depend on {@code newSalt}, which must not be 0. The id of a listed thread
+   * switch includes its step's key, so no later one takes place.
+   */
+  public void reseedDraws(long newSalt) {
+    salt = newSalt;
+    keyListeners.forEach(listener -> listener.accept(newSalt));
   }
 
   /** Passes {@code listener} the {@linkplain StepKeys key} of each later step, at its start. */
