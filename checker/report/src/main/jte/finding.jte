@@ -31,6 +31,8 @@
   <pre class="mute">${page.muteElement()}</pre>
   <h3>Replay, in the output directory or a copy of it</h3>
   <pre class="command">${page.replayCommand()}</pre>
+  <h3>To learn what it needs and what led to it</h3>
+  <pre class="explain">${io.crashpoint.report.ReplayCommands.formatExplainCommand(page.replayCommand())}</pre>
   <p class="note"><a class="scenario-file" download="${id}.yaml" href="data:application/yaml;base64,${HtmlReport.encodeBase64(page.fileText())}">Download the scenario file</a>
     · Seed <code>${finding.seed()}</code></p>
 </main>

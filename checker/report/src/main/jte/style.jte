@@ -90,7 +90,7 @@ summary { cursor: pointer; }
 .frames { padding-left: 16px; color: var(--dim); }
 .source { margin: 0 0 2px 16px; padding: 0 6px; border-radius: 3px; background: var(--page); color: var(--text); }
 .loss { color: var(--red); }
-.command, .mute { margin: 0; padding: 8px 12px; border-radius: 6px; background: var(--page); white-space: pre-wrap; user-select: all; }
+.command, .explain, .mute { margin: 0; padding: 8px 12px; border-radius: 6px; background: var(--page); white-space: pre-wrap; user-select: all; }
 .log { margin-top: 8px; border-collapse: separate; border-spacing: 1px 3px; font-size: 10px; white-space: nowrap; }
 .log th { padding: 2px 6px 0 0; color: var(--dim); font-size: 12px; font-weight: normal; }
 .log td { min-width: 13px; padding: 3px 1px; border-radius: 2px; text-align: center; }
@@ -132,7 +132,14 @@ g:hover line { stroke-width: 2.5; stroke-opacity: 1; }
 .marker-crash path { stroke: currentColor; stroke-width: 3.5; stroke-linecap: round; }
 .label { text-anchor: middle; stroke: var(--card); stroke-width: 4; paint-order: stroke; stroke-linejoin: round; }
 .sign { fill: var(--card); font-size: 13px; text-anchor: middle; }
-#growth polyline { fill: none; stroke: var(--blue); stroke-width: 2; stroke-linejoin: round; }
+#chance circle { fill: var(--blue); }
+#excerpt { font-size: 13px; }
+#excerpt td:last-child { width: 200px; font-size: 11px; }
+#excerpt summary { padding-left: 0; }
+#excerpt .entry-step { background: var(--page); font-weight: 600; }
+#excerpt :is(.entry-preemption, .entry-fault) { background: var(--amber-tint); }
+.badge.needed { background: var(--blue); color: var(--card); }
+:is(#growth, #chance) polyline { fill: none; stroke: var(--blue); stroke-width: 2; stroke-linejoin: round; }
 #situations { display: grid; grid-template-columns: repeat(auto-fill, minmax(260px, 1fr)); gap: 6px; font-size: 13px; }
 #situations div { position: relative; padding: 6px 10px 8px; border: 1px solid var(--rule); border-radius: 6px; background: var(--card); overflow: hidden; }
 #situations b { display: block; }

@@ -39,6 +39,12 @@ public record ReplayCommands(
         : formatCommand(seed, "--config", configFile.toString());
   }
 
+  /** Returns the command that explains the finding file of {@code replayCommand}. */
+  public static String formatExplainCommand(String replayCommand) {
+    // The subcommand is the first argument that is not quoted as a whole, after the program.
+    return replayCommand.replaceFirst("^((?:[^']|'[^']*')*?) replay ", "$1 explain ");
+  }
+
   private String formatCommand(String... arguments) {
     return formatEnvironment()
         + Stream.of(List.of(program, "replay"), List.of(arguments), targetArguments)

@@ -3,6 +3,7 @@ package io.crashpoint.report.evidence;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -13,19 +14,22 @@ public final class LibraryLog {
   private static final int MAX_LINE_COUNT = 20_000;
   private static final int MAX_LINE_LENGTH = 2_000;
 
-  private record Line(long timeMicros, int node, String text) {}
+  /** One line, without its terminator. */
+  public record Line(long timeMicros, int node, String text) {}
 
   private final ArrayDeque<Line> lines = new ArrayDeque<>();
   private final Map<Integer, StringBuilder> partialLines = new HashMap<>();
 
-  /** {@code text} may hold any part of any number of lines. */
-  void appendText(long timeMicros, int node, String text) {
+  /** {@code text} may hold any part of any number of lines. Returns those that it completes. */
+  public List<Line> appendText(long timeMicros, int node, String text) {
+    List<Line> completed = new ArrayList<>();
     StringBuilder partialLine = partialLines.computeIfAbsent(node, unused -> new StringBuilder());
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
       if (character == '\n') {
         // MAX_LINE_LENGTH may split a surrogate pair.
         lines.add(new Line(timeMicros, node, ExceptionText.sanitizeText(partialLine.toString())));
+        completed.add(lines.getLast());
         partialLine.setLength(0);
         if (lines.size() > MAX_LINE_COUNT) {
           lines.remove();
@@ -35,6 +39,7 @@ public final class LibraryLog {
         partialLine.append(character);
       }
     }
+    return completed;
   }
 
   /** Returns the lines, each with its virtual time in seconds and its node. */

@@ -17,7 +17,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 
 /** Finds a library's source lines: in its jars, or in a NAME-sources.jar beside NAME.jar. */
-final class SourceLookup {
+public final class SourceLookup {
   private static final int MAX_FRAME_COUNT = 3;
 
   /** Where a jar keeps sources that javac must not find on the class path. */
@@ -27,7 +27,7 @@ final class SourceLookup {
   private final List<Path> jars;
   private final Map<String, List<String>> linesByFile = new HashMap<>();
 
-  SourceLookup(LoadedTarget target, List<Path> libraryJars) {
+  public SourceLookup(LoadedTarget target, List<Path> libraryJars) {
     this.target = target;
     jars =
         libraryJars.stream()
@@ -38,9 +38,13 @@ final class SourceLookup {
 
   /** Returns the innermost library frames of {@code stack}. */
   List<SourceLine> listLibraryFrames(Throwable stack) {
-    return Arrays.stream(stack.getStackTrace())
+    return listLibraryFrames(Arrays.asList(stack.getStackTrace()), MAX_FRAME_COUNT);
+  }
+
+  public List<SourceLine> listLibraryFrames(List<StackTraceElement> stack, int maxFrameCount) {
+    return stack.stream()
         .filter(frame -> target.isLibraryClass(frame.getClassName()))
-        .limit(MAX_FRAME_COUNT)
+        .limit(maxFrameCount)
         .map(frame -> new SourceLine(FailureCause.formatFrame(frame), findCode(frame)))
         .toList();
   }

@@ -4,6 +4,7 @@ import gg.jte.ContentType;
 import gg.jte.TemplateEngine;
 import gg.jte.output.StringOutput;
 import io.crashpoint.report.CampaignReport;
+import io.crashpoint.report.explain.Explanation;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Map;
@@ -21,6 +22,10 @@ public final class HtmlReport {
 
   public static String renderFinding(FindingPage page) {
     return renderTemplate("finding.jte", Map.of("page", page));
+  }
+
+  public static String renderExplanation(Explanation explanation) {
+    return renderTemplate("explanation.jte", Map.of("explanation", explanation));
   }
 
   /** Encodes {@code text} for a data URL, so that a page needs no other file. */

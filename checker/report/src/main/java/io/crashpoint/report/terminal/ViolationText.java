@@ -4,6 +4,7 @@ import io.crashpoint.model.Answer;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Formats;
+import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.report.evidence.Evidence;
@@ -127,7 +128,8 @@ public final class ViolationText {
     if (report.gate() == null && !report.isMuted(reported)) {
       appendField("to mute", report.formatMute(reported));
     }
-    return appendField("replay", reported.replayCommand());
+    return appendField("replay", reported.replayCommand())
+        .appendField("explain", ReplayCommands.formatExplainCommand(reported.replayCommand()));
   }
 
   private void appendCause(Cause cause, List<CodeLocation> suspects) {

@@ -157,9 +157,13 @@ final class Deadlocks {
   /** See {@link BlockedThread#captureWaitingThreads}. */
   List<BlockedThread> listWaitingThreads() {
     List<ScheduledThread> waiting =
-        liveThreads.stream().filter(thread -> thread.waitKind != null && thread.stack != null).toList();
+        liveThreads.stream()
+            .filter(thread -> thread.waitKind != null && thread.stack != null)
+            .toList();
     return host.isAlive() && scheduler.captureStacks(waiting)
-        ? waiting.stream().map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames)).toList()
+        ? waiting.stream()
+            .map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames))
+            .toList()
         : List.of();
   }
 
@@ -179,7 +183,11 @@ final class Deadlocks {
 
   private static List<BlockedThread> describeThreads(List<ScheduledThread> threads) {
     return threads.stream()
-        .map(thread -> new BlockedThread(thread.getName(), thread.capturedFrames.stream().limit(MAX_FRAME_COUNT).toList()))
+        .map(
+            thread ->
+                new BlockedThread(
+                    thread.getName(),
+                    thread.capturedFrames.stream().limit(MAX_FRAME_COUNT).toList()))
         .toList();
   }
 

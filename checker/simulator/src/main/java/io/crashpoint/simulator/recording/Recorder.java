@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.recording;
 
-import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;

@@ -1,10 +1,10 @@
 package io.crashpoint.simulator.recording;
 
-import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 

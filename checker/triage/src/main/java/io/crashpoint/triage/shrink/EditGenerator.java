@@ -1,6 +1,7 @@
 package io.crashpoint.triage.shrink;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
@@ -8,17 +9,21 @@ import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Action;
+import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.triage.shrink.Edit.Kind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Lists the edits that a run allows. journal/shrinking.md has the origin of their risks. */
@@ -54,15 +59,6 @@ final class EditGenerator {
           EnvironmentSettings.HEARTBEAT_INTERVAL,
           ClusterSettings.SNAPSHOT_CHUNK_BYTES);
 
-  private enum Kind {
-    STEP,
-    LEVEL,
-    FAULT,
-    MASK,
-    SETTING,
-    LIBRARY_SETTING
-  }
-
   private final Trial trial;
   private final Candidate unedited;
   private final List<Edit> edits = new ArrayList<>();
@@ -82,6 +78,7 @@ final class EditGenerator {
       generator.addEdit(
           Kind.MASK,
           Digests.combine(mask.kind().ordinal(), mask.key()),
+          () -> "mask " + mask,
           1,
           Math.min(MAX_RISK, EXPECTED_FAULT_COUNT / trial.schedule().masks().size()),
           candidate -> candidate.masks.remove(mask));
@@ -102,6 +99,7 @@ final class EditGenerator {
       addEdit(
           Kind.STEP,
           index,
+          () -> "step " + (position + 1) + ": " + step.format(),
           1,
           Math.min(MAX_RISK, EXPECTED_STEP_COUNT * weighStep(position) / totalWeight),
           candidate -> candidate.stepLevels.remove(index));
@@ -121,6 +119,7 @@ final class EditGenerator {
           addEdit(
               Kind.LEVEL,
               Digests.combine(index, higher),
+              () -> "the size of step " + (position + 1),
               DETAIL_VALUE,
               LEVEL_RISK,
               candidate ->
@@ -191,6 +190,7 @@ final class EditGenerator {
       addEdit(
           Kind.FAULT,
           hash + countsByHash.merge(hash, 1, Integer::sum),
+          () -> describeFault(fault),
           FAULT_VALUE,
           Math.min(MAX_RISK, EXPECTED_FAULT_COUNT * weight.applyAsDouble(index) / totalWeight),
           candidate -> candidate.faults.remove(faultIndex));
@@ -204,6 +204,11 @@ final class EditGenerator {
         addEdit(
             Kind.SETTING,
             setting.getKey().hashCode(),
+            () ->
+                describeSetting(
+                    setting.getKey(),
+                    settings.formatValue(setting),
+                    Settings.SIMPLEST.formatValue(setting)),
             setting == EnvironmentSettings.PREEMPTION ? FAULT_VALUE : DETAIL_VALUE,
             SETTING_RISK,
             candidate -> candidate.simplifiedSettings.add(setting));
@@ -222,9 +227,23 @@ final class EditGenerator {
                 addEdit(
                     Kind.LIBRARY_SETTING,
                     index,
+                    () ->
+                        describeSetting(
+                            "library." + library.get(index).getKey(),
+                            library.get(index).getValue(),
+                            Objects.requireNonNull(libraryChoices.get(library.get(index).getKey()))
+                                .get(0)),
                     DETAIL_VALUE,
                     SETTING_RISK,
                     candidate -> candidate.simplifiedLibrary.add(index)));
+  }
+
+  static String describeFault(StepRelativeFault fault) {
+    return "fault " + ScenarioWriter.formatFault(new Fault(fault.address(), fault.effect()));
+  }
+
+  private static String describeSetting(String key, String value, String simplestValue) {
+    return "%s: %s (instead of %s)".formatted(key, value, simplestValue);
   }
 
   /** A disk model that is milder than the simplest one stays. */
@@ -236,8 +255,20 @@ final class EditGenerator {
         && value != DiskModel.PROCESS;
   }
 
-  private void addEdit(Kind kind, long id, double value, double risk, Consumer<Candidate> action) {
+  private void addEdit(
+      Kind kind,
+      long id,
+      Supplier<String> subject,
+      double value,
+      double risk,
+      Consumer<Candidate> action) {
     edits.add(
-        new Edit(Digests.combine(Digests.combine(0, id), kind.ordinal()), value, risk, action));
+        new Edit(
+            kind,
+            Digests.combine(Digests.combine(0, id), kind.ordinal()),
+            subject,
+            value,
+            risk,
+            action));
   }
 }

@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,8 @@ final class Reproducer {
   private final ScenarioFactory factory;
   private final boolean keepsNode;
   private final RunFinding example;
+  private final UnaryOperator<Scenario> override;
+  private final double maxEventFactor;
   private boolean shortTimeouts;
   private long work;
 
@@ -77,6 +80,27 @@ final class Reproducer {
     this.factory = factory;
     this.keepsNode = keepsNode;
     this.example = example;
+    override = UnaryOperator.identity();
+    maxEventFactor = MAX_EVENT_FACTOR;
+  }
+
+  /**
+   * Copies {@code original}, which no thread may change meanwhile.
+   *
+   * @param override changes the seed or the settings of each scenario
+   * @param maxEventFactor replaces {@link #MAX_EVENT_FACTOR}
+   */
+  Reproducer(Reproducer original, UnaryOperator<Scenario> override, double maxEventFactor) {
+    target = original.target;
+    factory = original.factory;
+    keepsNode = original.keepsNode;
+    example = original.example;
+    shortTimeouts = original.shortTimeouts;
+    shownByProbe = original.shownByProbe;
+    hiddenFromProbes = original.hiddenFromProbes;
+    prefersOwnPosition = original.prefersOwnPosition;
+    this.override = override;
+    this.maxEventFactor = maxEventFactor;
   }
 
   /**
@@ -117,7 +141,7 @@ final class Reproducer {
    */
   @Nullable Trial runCandidate(Trial base, Candidate candidate) {
     Schedule schedule = candidate.createSchedule();
-    Scenario scenario = factory.createScenario(schedule);
+    Scenario scenario = override.apply(factory.createScenario(schedule));
     List<StepRelativeFault> faults = new ArrayList<>(candidate.faults.values());
     Trial.LastCrash crash = hiddenFromProbes ? null : base.lastCrash();
     if (crash != null && crash.fault() != null) {
@@ -125,7 +149,7 @@ final class Reproducer {
       crash = new Trial.LastCrash(crash.precedingSite(), fault.effect(), fault);
     }
     long maxEventCount =
-        (long) (MAX_EVENT_FACTOR * base.outcome().statistics().getEventCount()) + EXTRA_EVENT_COUNT;
+        (long) (maxEventFactor * base.outcome().statistics().getEventCount()) + EXTRA_EVENT_COUNT;
     StepRelativeRun run = new StepRelativeRun(schedule, faults, crash, maxEventCount);
     Trial trial = runScenario(schedule, scenario, run);
     if (run.isAbandoned()) {
@@ -229,7 +253,7 @@ final class Reproducer {
   private @Nullable Trial runSchedule(Schedule schedule, long maxEventCount) {
     return runScenario(
         schedule,
-        factory.createScenario(schedule),
+        override.apply(factory.createScenario(schedule)),
         new StepRelativeRun(schedule, List.of(), null, maxEventCount));
   }
 

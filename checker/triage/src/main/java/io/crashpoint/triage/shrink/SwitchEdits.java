@@ -39,7 +39,9 @@ final class SwitchEdits {
         (key, group) ->
             edits.add(
                 new Edit(
+                    Edit.Kind.SWITCHES,
                     key,
+                    () -> "preemption at " + group.get(0).site(),
                     TOTAL_VALUE * group.size() / switches.size(),
                     Math.min(MAX_RISK, EXPECTED_GROUP_COUNT * weighGroup(group) / totalWeight),
                     candidate -> candidate.removeSwitches(group))));

@@ -37,6 +37,16 @@ record Trial(
    */
   record LastCrash(long precedingSite, FaultEffect effect, @Nullable StepRelativeFault fault) {}
 
+  Trial withScenario(Scenario otherScenario) {
+    return new Trial(
+        schedule, otherScenario, outcome, faults, faultCount, lastCrash, lastStepIndex, work);
+  }
+
+  /** Returns this trial without the crash that an edit would move. */
+  Trial withoutLastCrash() {
+    return new Trial(schedule, scenario, outcome, faults, faultCount, null, lastStepIndex, work);
+  }
+
   Reduction getReduction() {
     return Objects.requireNonNull(schedule.reduction());
   }

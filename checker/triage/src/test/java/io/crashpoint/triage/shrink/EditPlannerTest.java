@@ -16,7 +16,8 @@ class EditPlannerTest {
   private final List<Edit> remainingEdits =
       new ArrayList<>(
           LongStream.range(0, EDIT_COUNT)
-              .mapToObj(key -> new Edit(key, 1, 0.03, candidate -> {}))
+              .mapToObj(
+                  key -> new Edit(Edit.Kind.STEP, key, () -> "step", 1, 0.03, candidate -> {}))
               .toList());
   private Set<Long> neededKeys = NEEDED_KEYS;
   private boolean isBounded;

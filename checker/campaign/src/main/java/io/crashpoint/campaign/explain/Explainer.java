@@ -1,0 +1,245 @@
+package io.crashpoint.campaign.explain;
+
+import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.finding.ScenarioVariants;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.evidence.SourceLookup;
+import io.crashpoint.report.explain.Explanation;
+import io.crashpoint.report.explain.ThreadStack;
+import io.crashpoint.report.explain.TimelineEntry;
+import io.crashpoint.report.explain.TimelineRecorder;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.SwitchFilter;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.ReplayMismatchException;
+import io.crashpoint.triage.location.SuspectRanker;
+import io.crashpoint.triage.shrink.FailingRun;
+import io.crashpoint.triage.shrink.RandomShrinker;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Explains a finding in phases: it reproduces it, shrinks it, records the smallest run, raises the
+ * failure rate, tests each factor, and samples continuations. See journal/explain.md.
+ */
+public final class Explainer {
+  // Each phase ends after this share of the time that remains at its start.
+  private static final double REPRODUCTION_SHARE = 0.9;
+  private static final double SHRINKING_SHARE = 0.35;
+  private static final double RECORDING_SHARE = 0.95;
+  private static final double LEARNING_SHARE = 0.25;
+  private static final double FACTOR_SHARE = 0.7;
+  private static final double CONTINUATION_SHARE = 0.95;
+  private static final double LOCATION_SHARE = 0.5;
+
+  /** What the page shows of the smallest run itself. */
+  private record Recording(Evidence evidence, List<TimelineEntry> timeline) {}
+
+  private final Build build;
+  private final FindingFile file;
+  private final TrialRunner runner;
+
+  private Explainer(Build build, FindingFile file, TrialRunner runner) {
+    this.build = build;
+    this.file = file;
+    this.runner = runner;
+  }
+
+  /**
+   * Returns within {@code timeLimit}, when runs of {@code build} may still be ending.
+   *
+   * @param progress receives a line every few seconds
+   * @throws IllegalStateException if the finding does not recur, or cannot be recorded, in time
+   */
+  public static Explanation explainFinding(
+      Build build,
+      FindingFile file,
+      int threadCount,
+      Duration timeLimit,
+      Consumer<String> progress) {
+    try (TrialRunner runner = new TrialRunner(threadCount, timeLimit, progress)) {
+      return new Explainer(build, file, runner).runPhases();
+    }
+  }
+
+  private Explanation runPhases() {
+    FailingRun original = reproduceFinding();
+    RandomShrinker shrinker = new RandomShrinker(original);
+    runner.repeatTrials(
+        SHRINKING_SHARE,
+        shrinker::hasConverged,
+        shrinker::runTrial,
+        () -> "shrinking: " + measureRun(shrinker.getBest()).formatCounts());
+    FailingRun run = shrinker.getBest();
+
+    String draft = run.createFinding("").formatFile(build.bundle().name(), build.id());
+    CampaignConfig config = ConfigReader.parse(file.id(), draft);
+    Finding finding =
+        run.createFinding(build.createFactory(config).formatSeed(Schedule.createFresh(0, 0)));
+    CompletableFuture<Recording> recordingTask =
+        runner.startTask(() -> recordRun(build.createScenario(config), run.getOutcome()));
+    CompletableFuture<List<ThreadStack>> threadTask =
+        runner.startTask(
+            () ->
+                StoppedRun.runUntil(
+                        build, run.getScenario(), run.getOutcome().statistics().getEventCount())
+                    .getThreads());
+    BooleanSupplier locationDeadline = runner.createDeadline(LOCATION_SHARE);
+    CompletableFuture<List<CodeLocation>> locationTask =
+        runner.startTask(
+            () ->
+                SuspectRanker.rankLocations(
+                    build.target(),
+                    build.createFactory(ConfigReader.createDefault()),
+                    finding,
+                    run.getSymptomEventCount(),
+                    List.of(original.getScenario()),
+                    Set.of(),
+                    locationDeadline));
+    Recording recording =
+        runner
+            .waitForResult(recordingTask, RECORDING_SHARE, "recording the smallest run")
+            .orElseThrow(
+                () ->
+                    createFailure(
+                        "the smallest run of "
+                            + file.id()
+                            + " was not recorded; raise --time-limit"));
+
+    VariantDistribution distribution = new VariantDistribution(run, original.getScenario());
+    runner.repeatTrials(
+        LEARNING_SHARE,
+        distribution::isLearned,
+        distribution::runTrial,
+        distribution::formatStatus);
+    FactorExperiment factors = new FactorExperiment(run, distribution);
+    runner.repeatTrials(
+        FACTOR_SHARE, factors::isComplete, factors::runTrial, factors::formatStatus);
+    ContinuationExperiment continuations = new ContinuationExperiment(build.target(), run);
+    runner.repeatTrials(
+        CONTINUATION_SHARE,
+        continuations::isComplete,
+        continuations::runTrial,
+        continuations::formatStatus);
+
+    List<CodeLocation> locations =
+        runner
+            .waitForResult(locationTask, CONTINUATION_SHARE, "ranking suspects")
+            .orElse(List.of());
+    List<ThreadStack> threads =
+        runner.waitForResult(threadTask, CONTINUATION_SHARE, "capturing threads").orElse(List.of());
+    return new Explanation(
+        run.getCause(),
+        measureRun(original),
+        measureRun(run),
+        finding.formatFile(build.bundle().name(), build.id()),
+        recording.evidence(),
+        locations,
+        factors.getTable(),
+        continuations.getCurve(),
+        recording.timeline(),
+        threads,
+        runner.listProblems());
+  }
+
+  /** Runs the file's own scenario, and then variants, since the file may be of another build. */
+  private FailingRun reproduceFinding() {
+    CampaignConfig config = file.parseConfig();
+    Scenario recorded = build.createScenario(config);
+    FailingRun own =
+        runner
+            .waitForResult(
+                runner.startTask(
+                    () ->
+                        Optional.ofNullable(
+                            FailingRun.runScenario(build.target(), recorded, file.id()))),
+                REPRODUCTION_SHARE,
+                "replaying " + file.path())
+            .flatMap(run -> run)
+            .orElse(null);
+    AtomicReference<@Nullable FailingRun> found = new AtomicReference<>(own);
+    AtomicLong startedCount = new AtomicLong();
+    AtomicLong endedCount = new AtomicLong();
+    runner.repeatTrials(
+        REPRODUCTION_SHARE,
+        () -> found.get() != null,
+        () -> {
+          long number = startedCount.getAndIncrement();
+          Scenario variant = ScenarioVariants.drawScenario(build, config, number);
+          // The listed switches of another build may name no point of this one.
+          Settings unfiltered =
+              variant
+                  .settings()
+                  .withValue(EnvironmentSettings.KEPT_SWITCHES, new SwitchFilter(Set.of()));
+          found.compareAndSet(
+              null,
+              FailingRun.runScenario(
+                  build.target(),
+                  number % 2 == 0 ? variant : variant.withSettings(unfiltered),
+                  file.id()));
+          endedCount.incrementAndGet();
+        },
+        () ->
+            "reproducing: none of "
+                + Formats.formatCount(endedCount.get(), "variant")
+                + " shows the finding");
+    return Optional.ofNullable(found.get())
+        .orElseThrow(
+            () ->
+                createFailure(
+                    "%s did not recur in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
+                        .formatted(file.id(), Formats.formatCount(endedCount.get(), "variant"))));
+  }
+
+  private Recording recordRun(Scenario scenario, RunOutcome expected) {
+    List<Path> jars = build.bundle().libraryJars();
+    TimelineRecorder recorder =
+        new TimelineRecorder(
+            new SourceLookup(build.target(), jars),
+            scenario,
+            expected.statistics().getEventCount());
+    if (Simulation.runScenario(build.target(), scenario, recorder).traceDigest()
+        != expected.traceDigest()) {
+      throw new ReplayMismatchException(
+          "the finding file of the smallest run has another trace digest");
+    }
+    return new Recording(
+        Evidence.collectEvidence(
+            build.target(), jars, scenario, (node, incarnation, sequence, event) -> {}),
+        recorder.listEntries());
+  }
+
+  private IllegalStateException createFailure(String message) {
+    return new IllegalStateException(
+        Stream.concat(Stream.of(message), runner.listProblems().stream())
+            .collect(Collectors.joining("; ")));
+  }
+
+  private static Explanation.RunSize measureRun(FailingRun run) {
+    return new Explanation.RunSize(
+        run.getScenario().steps().size(),
+        run.getScenario().faults().size(),
+        run.getSwitches().size());
+  }
+}

@@ -1,0 +1,108 @@
+package io.crashpoint.campaign.explain;
+
+import io.crashpoint.report.explain.FactorTable;
+import io.crashpoint.report.explain.FailureRate;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.triage.shrink.Factor;
+import io.crashpoint.triage.shrink.FailingRun;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Measures the failure rate of a run's variants with all of its factors, and without each. */
+final class FactorExperiment {
+  /** A factor has enough variants once this many would fail if it had no effect. */
+  private static final int EXPECTED_FAILURE_COUNT = 40;
+
+  /** A factor that is not needed gets one variant for this many of another. */
+  private static final int NOT_NEEDED_WEIGHT = 5;
+
+  /** The variants with all factors take part in each test, so they are this many times as many. */
+  private static final int CONTROL_WEIGHT = 3;
+
+  /** The variants without {@code factor}; with null, those with all factors. */
+  private static final class Sample {
+    final @Nullable Factor factor;
+    FailureRate rate = FailureRate.EMPTY;
+    long startedCount;
+
+    Sample(@Nullable Factor factor) {
+      this.factor = factor;
+    }
+  }
+
+  private final FailingRun run;
+  private final VariantDistribution distribution;
+  private final List<String> variedSettings;
+  private final Sample control = new Sample(null);
+  private final List<Sample> samples;
+  private final RandomStream random = new RandomStream(0, "factors", 0);
+
+  FactorExperiment(FailingRun run, VariantDistribution distribution) {
+    this.run = run;
+    this.distribution = distribution;
+    variedSettings = distribution.fixDistribution();
+    samples = run.listFactors().stream().map(Sample::new).toList();
+  }
+
+  synchronized boolean isComplete() {
+    return control.rate.failureCount() >= EXPECTED_FAILURE_COUNT
+        && samples.stream()
+            .allMatch(
+                sample ->
+                    countWeightedRuns(sample, sample.rate.runCount()) * control.rate.getShare()
+                        >= EXPECTED_FAILURE_COUNT);
+  }
+
+  void runTrial() {
+    Sample sample;
+    long seed;
+    synchronized (this) {
+      sample = selectSample();
+      sample.startedCount++;
+      seed = random.nextLong();
+    }
+    boolean failed = run.runVariant(seed, distribution.drawVariation(), sample.factor);
+    synchronized (this) {
+      sample.rate = sample.rate.addRun(failed);
+    }
+  }
+
+  private Sample selectSample() {
+    ToLongFunction<Sample> weigh = sample -> countWeightedRuns(sample, sample.startedCount);
+    return samples.stream()
+        .min(Comparator.comparingLong(weigh))
+        .filter(sample -> CONTROL_WEIGHT * weigh.applyAsLong(sample) < control.startedCount)
+        .orElse(control);
+  }
+
+  private static long countWeightedRuns(Sample sample, long runCount) {
+    return sample.rate.failureCount() > 0 ? NOT_NEEDED_WEIGHT * runCount : runCount;
+  }
+
+  synchronized FactorTable getTable() {
+    return new FactorTable(
+        control.rate,
+        samples.stream()
+            .map(
+                sample ->
+                    new FactorTable.Row(
+                        Objects.requireNonNull(sample.factor).getDescription(),
+                        control.rate.decideNecessity(sample.rate),
+                        sample.rate))
+            .sorted(Comparator.comparing(FactorTable.Row::necessity))
+            .toList(),
+        variedSettings);
+  }
+
+  String formatStatus() {
+    FactorTable table = getTable();
+    return "testing factors: %s variants fail; %s of %s factors are undecided"
+        .formatted(
+            table.with().formatCounts(),
+            table.countRows(FailureRate.Necessity.UNDECIDED),
+            table.rows().size());
+  }
+}

@@ -1,0 +1,78 @@
+package io.crashpoint.report.explain;
+
+import io.crashpoint.report.Formats;
+import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.CodeLocation;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What {@code crashpoint explain} has learned about one finding.
+ *
+ * @param evidence that of the smallest run, as are the curve, the timeline and the threads
+ * @param fileText the finding file of that run
+ * @param suspectedLocations the most likely first; empty if they were not ranked in time
+ * @param threads their stacks at the violation
+ * @param problems the errors of trials, which count in no rate
+ */
+public record Explanation(
+    Cause cause,
+    RunSize originalSize,
+    RunSize size,
+    String fileText,
+    Evidence evidence,
+    List<CodeLocation> suspectedLocations,
+    FactorTable factors,
+    ChanceCurve curve,
+    List<TimelineEntry> timeline,
+    List<ThreadStack> threads,
+    List<String> problems) {
+  public static final String FINDING_FILE_NAME = "finding.yaml";
+  public static final String TIMELINE_FILE_NAME = "timeline.json";
+  public static final String PAGE_FILE_NAME = "explanation.html";
+
+  /** The size of a run. */
+  public record RunSize(int stepCount, int faultCount, int preemptionCount) {
+    public String formatCounts() {
+      return "%s, %s and %s"
+          .formatted(
+              Formats.formatCount(stepCount, "step"),
+              Formats.formatCount(faultCount, "addressed fault"),
+              Formats.formatCount(preemptionCount, "preemption"));
+    }
+  }
+
+  public String formatShrinking() {
+    return size.formatCounts()
+        + (size.equals(originalSize) ? "" : ", from " + originalSize.formatCounts());
+  }
+
+  /** Returns the text for a terminal. */
+  public String formatText() {
+    List<String> lines =
+        new ArrayList<>(
+            List.of(cause.id() + ": " + cause.title(), "Smallest run: " + formatShrinking() + "."));
+    suspectedLocations.stream()
+        .limit(3)
+        .forEach(location -> lines.add("Suspect: " + location.formatFrame()));
+    lines.add("");
+    String rowFormat = "%-11s %-14s %-14s %s";
+    lines.add(rowFormat.formatted("result", "fails with", "fails without", "factor"));
+    factors
+        .rows()
+        .forEach(
+            row ->
+                lines.add(
+                    rowFormat.formatted(
+                        ValueType.formatName(row.necessity()),
+                        factors.with().formatCounts(),
+                        row.without().formatCounts(),
+                        row.description())));
+    lines.add("");
+    lines.add(curve.formatSummary());
+    problems.forEach(problem -> lines.add("warning: " + problem));
+    return Formats.replaceControlCharacters(String.join("\n", lines));
+  }
+}

@@ -1,0 +1,82 @@
+@import io.crashpoint.model.Violation
+@import io.crashpoint.report.explain.*
+@import io.crashpoint.trace.NodeSet
+@import io.crashpoint.triage.finding.*
+@import java.util.List
+@import static io.crashpoint.report.Formats.*
+@import static io.crashpoint.scenario.setting.ValueType.formatName
+@param Explanation explanation
+!{Cause cause = explanation.cause();}
+!{Violation violation = explanation.evidence().getViolation();}
+!{FactorTable factors = explanation.factors();}
+<!DOCTYPE html>
+<html lang="en">
+@template.head("explanation of " + cause.id())
+<body>
+<main class="card finding">
+  @template.severity(violation.rule().getSeverity()) <code>${cause.id()}</code>
+  <h1 class="cause">${cause.title()}</h1>
+  <dl class="facts">
+    <dt>violation</dt><dd class="message">${violation.message()}</dd>
+    <dt>promise</dt><dd>${violation.rule().getPromise()}</dd>
+    <dt>cause</dt><dd>${cause.summary()}</dd>
+    @if(!cause.repair().isEmpty())<dt>passes with</dt><dd>${cause.repair()}</dd>@endif
+    @if(!explanation.suspectedLocations().isEmpty())
+      <dt>suspect</dt><dd class="suspects">@for(CodeLocation location : explanation.suspectedLocations())<div><code>${location.formatFrame()}</code></div>@endfor</dd>
+    @endif
+    <dt>smallest run</dt><dd>${explanation.formatShrinking()}: <a href="${Explanation.FINDING_FILE_NAME}">${Explanation.FINDING_FILE_NAME}</a></dd>
+    @for(String problem : explanation.problems())<dt>warning</dt><dd>${problem}</dd>@endfor
+  </dl>
+
+  <h2>What it needs</h2>
+  <p class="note">Each variant has a new seed@if(!factors.variedSettings().isEmpty()), and draws ${String.join(", ", factors.variedSettings())} to fail more often@endif.
+    The finding has also occurred without all that shrinking removed.</p>
+  <table class="rows" id="factors">
+    <tr><th>result</th><th>factor</th><th class="number">fails with</th><th class="number">fails without</th></tr>
+    @for(FactorTable.Row row : factors.rows())
+      <tr><td><span class="badge ${formatName(row.necessity())}">${formatName(row.necessity())}</span></td><td><code>${row.description()}</code></td>
+        <td class="number">${factors.with().formatCounts()}</td><td class="number">${row.without().formatCounts()}</td></tr>
+    @endfor
+  </table>
+
+  <h2>When it became inevitable</h2>
+  <p id="inevitable">${explanation.curve().formatSummary()}</p>
+  @template.chance(explanation.curve(), explanation.timeline())
+  <p class="note">From each point, the run continues with new delays, losses and commands, and without its later listed preemptions.</p>
+
+  <h2>What led to it</h2>
+  <p class="note">An excerpt of <a href="${Explanation.TIMELINE_FILE_NAME}">${Explanation.TIMELINE_FILE_NAME}</a>, which ui.perfetto.dev opens.
+    <code>crashpoint replay ${Explanation.FINDING_FILE_NAME} --until EVENT</code> shows the threads and disks at an event.</p>
+  <table class="rows" id="excerpt">
+    <tr><th class="number">event</th><th class="number">ms</th><th>node</th><th></th><th>state afterwards</th></tr>
+    @for(TimelineExcerpt.Row row : TimelineExcerpt.selectRows(explanation.timeline(), explanation.curve()))
+      !{TimelineEntry entry = row.entry();}
+      !{boolean isViolation = row.reason().equals("violation");}
+      <tr class="entry-${formatName(entry.kind())} ${isViolation ? "changed" : ""}">
+        <td class="number">${entry.eventNumber()}</td><td class="number">${formatDecimal(entry.timeMicros() / 1000.0)}</td>
+        <td><b>${entry.node() == NodeSet.NO_NODE ? "" : NodeSet.formatNode(entry.node())}</b></td>
+        <td>@if(!row.reason().isEmpty())<span class="badge">${row.reason()}</span>@endif ${entry.text()}
+          @if(!entry.threadName().isEmpty())<span class="note">[${entry.threadName()}]</span>@endif
+          @if(!entry.frames().isEmpty())
+            <details open="${isViolation || entry.kind() == TimelineEntry.Kind.PREEMPTION}"><summary class="frames">${String.join(" < ", entry.frames().stream().limit(3).map(line -> line.frame()).toList())}</summary>@template.frames(entry.frames())</details>
+          @endif</td>
+        <td class="note">${entry.formatState()}</td>
+      </tr>
+    @endfor
+  </table>
+
+  !{List<ThreadStack> threads = explanation.threads().stream().filter(thread -> !thread.frames().isEmpty()).toList();}
+  @if(!threads.isEmpty())
+    <h2>Threads at the violation</h2>
+    <div id="threads">
+      @for(ThreadStack thread : threads)
+        <details><summary>${thread.formatTitle()} at <code>${thread.frames().get(0).frame()}</code></summary>@template.frames(thread.frames())</details>
+      @endfor
+    </div>
+  @endif
+
+  <h2>The smallest run</h2>
+  @template.evidence(explanation.evidence(), cause)
+</main>
+</body>
+</html>
