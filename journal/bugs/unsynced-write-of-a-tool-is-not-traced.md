@@ -1,8 +1,8 @@
 # A loss of what a restore tool wrote is not traced to its missing sync
 
-- State: open
+- State: fixed
 - Found by: `CauseIT.aBugHasOneCauseWhateverFaultsPrecedeIt`, with the schedules of commit 081b1dfa
-- Test: `CauseIT.failsToTraceAnUnsyncedWriteOfTheRestoreToolBecauseOfOpenBug`
+- Test: `CauseIT.tracesAnUnsyncedWriteOfTheRestoreTool`
 
 ## Symptom
 
@@ -15,4 +15,4 @@ The verdict is right, but that finding names only the symptom.
 
 ## Fix
 
-None yet. The restore tool's calls must become checkpoints of the disk that it creates.
+The power loss after the tool is the first checkpoint of the restored node's history, and the tool's calls are the origins of its unsynced effects.

@@ -87,16 +87,17 @@ class CauseIT {
     }
   }
 
-  /** Expects a failure; see journal/bugs/unsynced-write-of-a-tool-is-not-traced.md. */
   @Test
-  void failsToTraceAnUnsyncedWriteOfTheRestoreToolBecauseOfOpenBug() throws InterruptedException {
+  void tracesAnUnsyncedWriteOfTheRestoreTool() throws InterruptedException {
     List<String> signatures =
         listFindings("snapshot-published-unsynced", "steps: [{write: 5}, back_up, restore]")
             .stream()
             .map(FindingGroup::signature)
             .toList();
 
-    assertThat(signatures).anyMatch(signature -> signature.startsWith("cannot-restart"));
+    assertThat(signatures)
+        .isNotEmpty()
+        .allMatch(signature -> signature.startsWith("unsynced-write"));
   }
 
   /** A sync of the time index would also keep the lost rename, but a kill leaves the same hole. */

@@ -16,6 +16,7 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
@@ -160,6 +161,11 @@ public final class ConfirmationRun implements RunListener {
   @Override
   public void onCrashPoint(CrashPoint point) {
     recorder.onCrashPoint(point);
+  }
+
+  @Override
+  public void onRestoredDisk(RestoredDisk disk) {
+    recorder.onRestoredDisk(disk);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.recording;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.trace.Event;
@@ -23,6 +24,8 @@ public interface RunListener {
   default void onCrashPoint(CrashPoint point) {}
 
   default void onFault(InjectedFault fault) {}
+
+  default void onRestoredDisk(RestoredDisk disk) {}
 
   /** Called on the preempted thread, before it stops. */
   default void onThreadSwitch(long timeMicros, ThreadSwitch threadSwitch) {}

@@ -9,6 +9,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ClusterRestore;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
@@ -103,6 +104,8 @@ public final class RestoreSteps {
       if (!result.returned()) {
         return tools.reportFailure("restore", result);
       }
+      cluster.reportRestoredDisk(
+          new RestoredDisk(voter, ToolProcess.captureState(result.image()), result.calls()));
       images.put(voter, ToolProcess.losePower(context, result.image()));
     }
 

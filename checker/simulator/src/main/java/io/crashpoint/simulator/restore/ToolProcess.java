@@ -10,6 +10,7 @@ import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.IncarnationHost;
@@ -18,6 +19,7 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -36,18 +38,20 @@ final class ToolProcess implements IncarnationHost {
    * @param faultInjected whether the fault's storage call was reached
    * @param failure the exception or hang that ended the call, or null
    * @param hung whether the failure is no exception, so that nothing makes it legal
+   * @param calls the storage calls that change the disk
    */
   record Result(
       boolean returned,
       DiskImage image,
       boolean faultInjected,
       @Nullable FailureCause failure,
-      boolean hung) {}
+      boolean hung,
+      List<RestoredDisk.ToolCall> calls) {}
 
   private final ClusterNode node;
   private final Incarnation process;
   private final Step.@Nullable InterruptTool fault;
-  private long mutationCount;
+  private final List<RestoredDisk.ToolCall> calls = new ArrayList<>();
   private boolean faultInjected;
   private boolean returned;
   private boolean hung;
@@ -94,14 +98,17 @@ final class ToolProcess implements IncarnationHost {
         tool.createImage(context, state),
         tool.faultInjected,
         tool.failure,
-        tool.hung);
+        tool.hung,
+        tool.calls);
   }
 
   /** Returns what a power loss leaves of {@code image}. It damages no synced byte. */
   static DiskImage losePower(RunContext context, DiskImage image) {
-    return new SimulatedDisk(image, call -> null)
-        .captureState()
-        .createImage(getDiskModel(context, FaultKind.POWER_LOSS), Loss.ALL);
+    return captureState(image).createImage(getDiskModel(context, FaultKind.POWER_LOSS), Loss.ALL);
+  }
+
+  static DiskState captureState(DiskImage image) {
+    return new SimulatedDisk(image, call -> null).captureState();
   }
 
   private static DiskModel getDiskModel(RunContext context, FaultKind kind) {
@@ -124,10 +131,11 @@ final class ToolProcess implements IncarnationHost {
 
   @Override
   public @Nullable IoFault interceptCall(StorageCall call) {
-    if (fault == null
-        || faultInjected
-        || !call.kind().isMutation()
-        || ++mutationCount < fault.atCall()) {
+    if (!call.kind().isMutation()) {
+      return null;
+    }
+    calls.add(new RestoredDisk.ToolCall(call, process.getStorageRole(), new Throwable()));
+    if (fault == null || faultInjected || calls.size() < fault.atCall()) {
       return null;
     }
     IoFault error = fault.kind().getIoFault();

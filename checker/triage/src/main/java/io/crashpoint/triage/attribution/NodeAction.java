@@ -25,7 +25,8 @@ final class NodeAction {
   private final @Nullable StorageCall call;
   private final @Nullable CallAddress address;
   private final long eventIndex;
-  private final Throwable stack = new Throwable();
+  private final String role;
+  private final Throwable stack;
 
   private NodeAction(
       LoadedTarget target,
@@ -33,7 +34,11 @@ final class NodeAction {
       Class<?> eventType,
       @Nullable StorageCall call,
       @Nullable CallAddress address,
+      String role,
+      Throwable stack,
       long eventIndex) {
+    this.role = role;
+    this.stack = stack;
     this.address = address;
     this.eventIndex = eventIndex;
     this.target = target;
@@ -44,18 +49,27 @@ final class NodeAction {
 
   /** Captures the current stack, which is about to make the call of {@code point}. */
   static NodeAction captureCall(LoadedTarget target, CrashPoint point, long eventIndex) {
+    return createCall(
+        target, point.call(), point.address(), point.address().role(), new Throwable(), eventIndex);
+  }
+
+  /** A tool's call has no address, since it is no crash point of a node. */
+  static NodeAction createCall(
+      LoadedTarget target,
+      StorageCall call,
+      @Nullable CallAddress address,
+      String role,
+      Throwable stack,
+      long eventIndex) {
+    String name = ValueType.formatName(call.kind()) + " of " + role;
     return new NodeAction(
-        target,
-        ValueType.formatName(point.call().kind()) + " of " + point.address().role(),
-        Event.StorageCalled.class,
-        point.call(),
-        point.address(),
-        eventIndex);
+        target, name, Event.StorageCalled.class, call, address, role, stack, eventIndex);
   }
 
   /** Captures the current stack, which reports {@code event}. */
   static NodeAction captureEvent(LoadedTarget target, Event event, long eventIndex) {
-    return new NodeAction(target, nameEvent(event), event.getClass(), null, null, eventIndex);
+    return new NodeAction(
+        target, nameEvent(event), event.getClass(), null, null, "", new Throwable(), eventIndex);
   }
 
   private static String nameEvent(Event event) {
@@ -90,7 +104,7 @@ final class NodeAction {
     return address != null && address.phase() == Phase.RECOVERY;
   }
 
-  /** This must be a call. */
+  /** This must be a call of a node. */
   CallAddress getAddress() {
     return Objects.requireNonNull(address);
   }
@@ -113,7 +127,7 @@ final class NodeAction {
 
   /** Returns the role of the call's file; empty for an event. */
   String getRole() {
-    return address == null ? "" : address.role();
+    return role;
   }
 
   List<CodeLocation> listFrames() {

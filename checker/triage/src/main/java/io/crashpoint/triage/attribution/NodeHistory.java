@@ -15,6 +15,7 @@ import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.NodeTime;
@@ -55,7 +56,11 @@ final class NodeHistory implements RunListener {
 
   private Loss lossAtStop = Loss.NONE;
 
-  private final FileOrigins origins = new FileOrigins();
+  /** Set from a restore until the first storage call on its disk. */
+  private @Nullable RestoredDisk restoredDisk;
+
+  private boolean startedOnRestoredDisk;
+  private FileOrigins origins = new FileOrigins();
   private final RestartFailures restartFailures = new RestartFailures();
   private final List<NodeAction> failedCalls = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
@@ -87,11 +92,37 @@ final class NodeHistory implements RunListener {
     if (point.address().node() == node && !ended) {
       finishCall();
       lastPoint = point;
+      if (startedOnRestoredDisk && restoredDisk != null) {
+        addRestoredDisk(restoredDisk, point);
+        restoredDisk = null;
+      }
       nextCall = null;
       if (Mask.isUnmaskedAt(masks, point.address())) {
         masks = List.of();
       }
     }
+  }
+
+  @Override
+  public void onRestoredDisk(RestoredDisk disk) {
+    if (disk.node() == node) {
+      restoredDisk = disk;
+      startedOnRestoredDisk = false;
+    }
+  }
+
+  /** The power loss after the tool is the first crash of the node's history. */
+  private void addRestoredDisk(RestoredDisk disk, CrashPoint point) {
+    origins = new FileOrigins();
+    for (RestoredDisk.ToolCall call : disk.calls()) {
+      String role = point.roles().getRole(call.call(), call.declaredRole()).name();
+      origins.addCall(
+          NodeAction.createCall(target, call.call(), null, role, call.stack(), eventIndex),
+          call.call(),
+          false);
+    }
+    addCheckpoint(null, disk.state(), FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
+    origins.recordPowerLoss();
   }
 
   int getNode() {
@@ -173,6 +204,7 @@ final class NodeHistory implements RunListener {
 
   private void startIncarnation(int number, Event.DiskOrigin origin) {
     incarnation = number;
+    startedOnRestoredDisk = origin == Event.DiskOrigin.RESTORED;
     ioError = null;
     earlierError = null;
     lossAtStop = Loss.NONE;
