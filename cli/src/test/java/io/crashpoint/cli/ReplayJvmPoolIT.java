@@ -42,7 +42,7 @@ class ReplayJvmPoolIT {
                   RunListener.NONE)
               .traceDigest();
       ShrunkFinding finding =
-          new ShrunkFinding(null, "", "", true, text, digest, 0, List.of(), null, 0);
+          new ShrunkFinding(null, "", "", true, text, digest, 0, List.of(), null, null, 0);
       Callable<Double> confirmation = () -> finding.confirmInFreshJvm(pool);
 
       for (Future<Double> result :

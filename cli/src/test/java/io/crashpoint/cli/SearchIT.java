@@ -30,6 +30,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.shrink.ShrinkBudget;
 import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -369,7 +370,12 @@ steps:
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
     return Shrinker.shrinkGroup(
-            executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
+            executor.getTarget(),
+            executor.getScenarioFactory(),
+            false,
+            group,
+            ShrinkBudget.FULL,
+            () -> false)
         .finding();
   }
 }

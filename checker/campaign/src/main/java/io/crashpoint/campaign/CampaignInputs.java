@@ -84,6 +84,14 @@ public record CampaignInputs(
     return failFast && !isMuted(finding);
   }
 
+  /**
+   * Returns whether a finding may first be shrunk briefly. Fail-fast campaigns and gates shrink
+   * only the findings that the user must act on.
+   */
+  public boolean refinesFindings() {
+    return !failFast && gate == null;
+  }
+
   public CampaignInputs withCanary(@Nullable Canary otherCanary) {
     return replaceFields(config, otherCanary, baseline, gate);
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param seedConfig the file that the finding's seed needs as --config; null for the default
  *     campaign
  * @param replayCommand a shell command that replays the finding's file
+ * @param briefTriage whether it was shrunk briefly, and located by its stacks alone
  * @param shrinkCpuSeconds the CPU time of the thread that shrank it and ranked its locations
  */
 public record ReportedFinding(
@@ -30,6 +31,7 @@ public record ReportedFinding(
     String fileText,
     @Nullable Path seedConfig,
     String replayCommand,
+    boolean briefTriage,
     double shrinkCpuSeconds) {
   public String getId() {
     return finding.group().id();
@@ -58,6 +60,7 @@ public record ReportedFinding(
         fileText,
         seedConfig,
         commands.formatFileCommand(file),
+        briefTriage,
         shrinkCpuSeconds);
   }
 

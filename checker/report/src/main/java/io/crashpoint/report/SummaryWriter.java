@@ -234,6 +234,7 @@ public final class SummaryWriter {
         .put("step_count", finding.scenario().steps().size())
         .put("needs_mask", !finding.scenario().masks().isEmpty())
         .put("crash_count", finding.faultCount())
+        .put("brief_triage", reported.briefTriage())
         .put("shrink_cpu_seconds", reported.shrinkCpuSeconds())
         .put("replay", reported.replayCommand());
     report.describeOrigin(reported).ifPresent(detail -> object.put("comparison", detail));

@@ -347,6 +347,6 @@ class VerdictPropertyTest {
             0,
             0);
     return new ReportedFinding(
-        finding, List.of(), List.of(), null, Path.of("finding.yaml"), "", null, "", 0);
+        finding, List.of(), List.of(), null, Path.of("finding.yaml"), "", null, "", false, 0);
   }
 }

@@ -51,6 +51,9 @@ public final class LibraryCode {
     }
   }
 
+  /** Counts top-level classes. */
+  private static final int MAX_SMALL_CLASS_COUNT = 200;
+
   private static final Pattern LAMBDA_NAME = Pattern.compile("^lambda\\$(.*)\\$[0-9]+$");
 
   private record ClassFile(Path jar, String entryName) {}
@@ -70,9 +73,9 @@ public final class LibraryCode {
         .getOrDefault(name, Method.ABSENT);
   }
 
-  /** Returns the number of top-level classes. */
-  public synchronized int countClasses() {
-    return getFilesByClass().size();
+  /** Returns whether loading and compiling a copy of the library takes seconds. */
+  public synchronized boolean isLarge() {
+    return getFilesByClass().size() > MAX_SMALL_CLASS_COUNT;
   }
 
   public static String getClassName(String method) {

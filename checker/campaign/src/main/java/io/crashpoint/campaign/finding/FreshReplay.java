@@ -3,6 +3,7 @@ package io.crashpoint.campaign.finding;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ProcessClock;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.RewrittenClasses;
 import io.crashpoint.sandbox.TargetBundle;
@@ -17,6 +18,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -34,10 +36,12 @@ public final class FreshReplay {
 
   private static final int REQUEST_MARKER = 1;
 
+  private static final long MAX_IDLE_HEAP_BYTES = 200 << 20;
+
   private FreshReplay() {}
 
   /** The {@code arguments} are those of {@link #formatArguments}. */
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws InterruptedException {
     TargetBundle bundle =
         new TargetBundle(
             arguments[0],
@@ -45,24 +49,37 @@ public final class FreshReplay {
             splitJars(arguments[2]),
             splitJars(arguments[3]),
             splitJars(arguments[4]));
+    Thread thread = WatchedTask.createThread(() -> serveRequests(bundle));
+    // A library's own threads must not keep the JVM alive after a failure.
+    thread.setUncaughtExceptionHandler(
+        (failed, failure) -> {
+          try {
+            failed.getThreadGroup().uncaughtException(failed, failure);
+          } finally {
+            System.exit(1);
+          }
+        });
+    thread.start();
+    thread.join();
+    System.exit(0);
+  }
+
+  private static void serveRequests(TargetBundle bundle) {
     DataInputStream input = new DataInputStream(System.in);
     PrintStream output = System.out;
-    // A library's own threads must not keep the JVM alive after a failure.
-    Thread.currentThread()
-        .setUncaughtExceptionHandler(
-            (thread, failure) -> {
-              try {
-                thread.getThreadGroup().uncaughtException(thread, failure);
-              } finally {
-                System.exit(1);
-              }
-            });
-    while (input.read() == REQUEST_MARKER) {
-      String digest = RunResult.formatDigest(executeRequest(bundle, input));
-      output.println();
-      output.println(RESULT_PREFIX + digest + " " + ProcessClock.getCpuSeconds());
+    try {
+      while (input.read() == REQUEST_MARKER) {
+        String digest = RunResult.formatDigest(executeRequest(bundle, input));
+        output.println();
+        output.println(RESULT_PREFIX + digest + " " + ProcessClock.getCpuSeconds());
+        // An idle JVM must not hold the memory of a large run, which the campaign may need.
+        if (Runtime.getRuntime().totalMemory() > MAX_IDLE_HEAP_BYTES) {
+          System.gc();
+        }
+      }
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
     }
-    System.exit(0);
   }
 
   /** Requests a replay of the finding {@code file}, on the build of {@code target}. */

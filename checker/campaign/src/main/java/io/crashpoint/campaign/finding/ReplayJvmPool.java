@@ -30,8 +30,8 @@ public final class ReplayJvmPool implements AutoCloseable {
    */
   private static final int MAX_JVM_COUNT = 2;
 
-  /** An idle JVM holds memory that the campaign's runs may need. */
-  private static final long IDLE_TIMEOUT_SECONDS = 20;
+  /** A new JVM costs as much as three replays, and an idle one holds a few hundred megabytes. */
+  private static final long IDLE_TIMEOUT_SECONDS = 180;
 
   /** {@code cpuSeconds} includes the JVM's start if this replay was its first. */
   record Result(String traceDigest, double cpuSeconds) {}
@@ -124,6 +124,10 @@ public final class ReplayJvmPool implements AutoCloseable {
             "-XX:+UseSerialGC",
             "-XX:InitialRAMPercentage=0",
             "-XX:NewSize=32m",
+            "-XX:-ShrinkHeapInSteps",
+            // The JVM that shrank the finding has verified the same classes.
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-BytecodeVerificationRemote",
             "-XX:MetaspaceSize=128m",
             "--add-exports=java.base/jdk.internal.vm=ALL-UNNAMED",
             "--enable-native-access=ALL-UNNAMED",

@@ -27,9 +27,11 @@ import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.ReplayMismatchException;
+import io.crashpoint.triage.finding.RunFinding;
 import io.crashpoint.triage.location.PreemptionTrial;
 import io.crashpoint.triage.location.SuspectRanker;
 import io.crashpoint.triage.shrink.KillTrial;
+import io.crashpoint.triage.shrink.ShrinkBudget;
 import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,6 +44,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A finding that is shrunk and located, as plain values. Each method runs on the calling thread or
@@ -53,6 +56,7 @@ import java.util.stream.Stream;
  *     campaign's
  * @param fileText the content of the finding file
  * @param faultCount the crashes, I/O errors and slow calls in the shrunk run
+ * @param briefRun the shrunk run, from which a full shrinking can start; null if this was one
  * @param cpuSeconds the CPU time of {@link #shrinkGroup}
  */
 public record ShrunkFinding(
@@ -65,6 +69,7 @@ public record ShrunkFinding(
     int faultCount,
     List<CodeLocation> suspectedLocations,
     RenderedEvidence evidence,
+    @Nullable RunFinding briefRun,
     double cpuSeconds) {
   /**
    * Shrinks an example of {@code group}, ranks the suspect lines, and collects the evidence.
@@ -72,6 +77,7 @@ public record ShrunkFinding(
    * @param config the configuration of the seeds in {@code group}
    * @param isMain whether the user passed {@code config}, which is not so for an included file or a
    *     rerun
+   * @param budget with {@link ShrinkBudget#BRIEF}, the suspects are only frames of the cause
    * @param changedMethods see {@link Baseline#listSuspectedChanges}
    * @param replayCommand the command that the finding's page shows
    * @param reportTime see {@link CampaignReport#time}
@@ -83,6 +89,7 @@ public record ShrunkFinding(
       CampaignConfig config,
       boolean isMain,
       FindingGroup group,
+      ShrinkBudget budget,
       Set<String> changedMethods,
       String replayCommand,
       Instant reportTime,
@@ -93,24 +100,25 @@ public record ShrunkFinding(
           long startNanos = SimulationThreads.getCpuNanos();
           LoadedTarget target = build.target();
           ScenarioFactory factory = build.createFactory(config);
-          Shrinker.Result shrunk =
-              KillTrial.replacePowerLoss(
-                  target,
-                  factory,
-                  Shrinker.shrinkGroup(target, factory, config.isSweep(), group, overdue));
+          Shrinker.Result reduced =
+              Shrinker.shrinkGroup(target, factory, config.isSweep(), group, budget, overdue);
+          Shrinker.Result shrunk = KillTrial.replacePowerLoss(target, factory, reduced);
+          boolean isBrief = budget == ShrinkBudget.BRIEF;
           Finding finding =
-              overdue.getAsBoolean()
+              isBrief || overdue.getAsBoolean()
                   ? shrunk.finding()
                   : PreemptionTrial.addPreemptions(target, shrunk.finding(), shrunk.statistics());
           List<CodeLocation> locations =
-              SuspectRanker.rankLocations(
-                  target,
-                  factory,
-                  finding,
-                  shrunk.symptomEventCount(),
-                  group.examples().stream().map(run -> run.createScenario(factory)).toList(),
-                  changedMethods,
-                  overdue);
+              isBrief
+                  ? SuspectRanker.rankFrames(target.getLibraryCode(), finding.cause())
+                  : SuspectRanker.rankLocations(
+                      target,
+                      factory,
+                      finding,
+                      shrunk.symptomEventCount(),
+                      group.examples().stream().map(run -> run.createScenario(factory)).toList(),
+                      changedMethods,
+                      overdue);
           if (!isMain) {
             CampaignConfig ownConfig =
                 ConfigReader.parse(
@@ -139,8 +147,25 @@ public record ShrunkFinding(
               finding.faultCount(),
               locations,
               evidence,
+              isBrief ? reduced.createRunFinding() : null,
               (SimulationThreads.getCpuNanos() - startNanos) / 1e9);
         });
+  }
+
+  /** Returns this finding with the CPU time of an earlier shrinking added. */
+  public ShrunkFinding addCpuSeconds(double earlierCpuSeconds) {
+    return new ShrunkFinding(
+        cause,
+        message,
+        seed,
+        ownConfig,
+        fileText,
+        traceDigest,
+        faultCount,
+        suspectedLocations,
+        evidence,
+        briefRun,
+        cpuSeconds + earlierCpuSeconds);
   }
 
   /**
@@ -219,6 +244,7 @@ public record ShrunkFinding(
         fileText,
         ownConfig ? file : commands.configFile(),
         commands.formatFileCommand(file),
+        briefRun != null,
         cpuSeconds);
   }
 

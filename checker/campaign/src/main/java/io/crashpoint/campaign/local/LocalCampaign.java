@@ -293,7 +293,7 @@ public final class LocalCampaign {
 
   private CampaignTaskExecutor.Execution executeTask(RunningTask running) {
     BooleanSupplier overdue =
-        running.task instanceof CampaignTask.Shrink
+        running.task instanceof CampaignTask.Shrink || running.task instanceof CampaignTask.Refine
             ? () -> getElapsedNanos() - timeLimitNanos > SHRINK_TIMEOUT.toNanos()
             : () -> running.stopRequested && running.overtime.hasExpired();
     try {

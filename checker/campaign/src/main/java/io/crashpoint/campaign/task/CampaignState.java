@@ -72,6 +72,8 @@ public final class CampaignState {
       if (inputs.gate() != null && output instanceof TaskOutput.Shrunk shrunk) {
         tasks.addAll(gate.addShrunkFinding(shrink, shrunk));
       }
+    } else if (task instanceof CampaignTask.Refine refine) {
+      tasks.addAll(triage.addShrinkOutput(numbered.id(), refine.source().group().id(), output));
     } else if (task instanceof CampaignTask.Compare compare) {
       tasks.addAll(gate.addComparison(compare, output));
     } else if (task instanceof CampaignTask.SearchOld search) {
@@ -245,6 +247,11 @@ public final class CampaignState {
     }
     if (inputs.gate() != null && stage == getCheckStage(inputs) && triage.isIdle()) {
       tasks.addAll(gate.startOldSearches(inputs, searches));
+    }
+    // With a run count, the choice must not depend on which tasks have ended so far.
+    boolean hasAllFindings = stage == getCheckStage(inputs) && triage.isIdle();
+    if (inputs.refinesFindings() && (hasAllFindings || inputs.config().isOpenEnded())) {
+      tasks.addAll(triage.startRefinements(inputs, getMainSearch().getTotals(), hasAllFindings));
     }
   }
 

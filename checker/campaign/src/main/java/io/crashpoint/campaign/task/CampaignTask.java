@@ -21,11 +21,16 @@ public sealed interface CampaignTask {
   record Rerun(int findingIndex) implements CampaignTask {}
 
   /**
-   * Shrinks and locates one signature.
+   * Shrinks and locates one signature; in a large library, only briefly.
    *
    * @param fromRerun whether {@code sourceIndex} is that of a {@link Rerun}, or of a {@link Search}
    */
   record Shrink(boolean fromRerun, int sourceIndex, FindingGroup group) implements CampaignTask {
+    /** Returns whether the campaign's own search has found it. */
+    boolean isMain() {
+      return !fromRerun && sourceIndex == 0;
+    }
+
     /** Returns the configuration of the seeds in {@link #group}. */
     CampaignConfig findConfig(Build build, CampaignInputs inputs) {
       return fromRerun
@@ -33,6 +38,9 @@ public sealed interface CampaignTask {
           : inputs.getSearchConfig(sourceIndex);
     }
   }
+
+  /** Shrinks and locates a signature with the full budget, after a brief {@link Shrink}. */
+  record Refine(Shrink source) implements CampaignTask {}
 
   /** Replays a shrunk finding in another JVM. */
   record Confirm(String findingId, ShrunkFinding finding) implements CampaignTask {}

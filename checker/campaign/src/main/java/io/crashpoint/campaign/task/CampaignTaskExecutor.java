@@ -23,6 +23,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.TaskContext;
 import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.triage.shrink.ShrinkBudget;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -96,9 +97,19 @@ public final class CampaignTaskExecutor implements AutoCloseable {
     } else if (task instanceof CampaignTask.Shrink shrink) {
       String oldEvidence =
           inputs.gate() == null ? null : getOldBuildExecutor().findOldEvidence(shrink);
-      // Shrinking is most of the cost of a pre-existing finding, and the night does it anyway.
+      // Shrinking the known bugs of a real library would take longer than the search for a new one.
+      boolean isKnown =
+          oldEvidence != null || (inputs.failFast() && inputs.isMuted(shrink.group().example()));
+      boolean isBrief =
+          build.target().getLibraryCode().isLarge() && (isKnown || inputs.refinesFindings());
       return new TaskOutput.Shrunk(
-          shrinkGroup(shrink, oldEvidence == null ? overdue : () -> true), oldEvidence);
+          shrinkGroup(
+              shrink,
+              isBrief ? ShrinkBudget.BRIEF : ShrinkBudget.FULL,
+              isKnown ? () -> true : overdue),
+          oldEvidence);
+    } else if (task instanceof CampaignTask.Refine refine) {
+      return new TaskOutput.Shrunk(shrinkGroup(refine.source(), ShrinkBudget.FULL, overdue), null);
     } else if (task instanceof CampaignTask.Compare compare) {
       return new TaskOutput.Compared(getOldBuildExecutor().compareFinding(compare));
     } else if (task instanceof CampaignTask.Confirm confirm) {
@@ -231,20 +242,20 @@ public final class CampaignTaskExecutor implements AutoCloseable {
             new RunExecutor(build.createCampaign(inputs.getSearchConfig(index)), build.target()));
   }
 
-  private ShrunkFinding shrinkGroup(CampaignTask.Shrink task, BooleanSupplier overdue) {
-    // Shrinking the known bugs of a real library would take longer than the search for a new one.
-    boolean keepsExample = inputs.failFast() && inputs.isMuted(task.group().example());
+  private ShrunkFinding shrinkGroup(
+      CampaignTask.Shrink task, ShrinkBudget budget, BooleanSupplier overdue) {
     return ShrunkFinding.shrinkGroup(
         build,
         task.findConfig(build, inputs),
-        !task.fromRerun() && task.sourceIndex() == 0,
+        task.isMain(),
         task.group(),
+        budget,
         inputs.listSuspectedChanges(task.group().id()),
         inputs
             .provenance()
             .formatPortableCommand(inputs.findingsDirectory().resolve(task.group().id() + ".yaml")),
         Instant.ofEpochMilli(inputs.startTimeMillis()),
-        () -> keepsExample || overdue.getAsBoolean());
+        overdue);
   }
 
   private long repeatRun(String seed) {

@@ -19,6 +19,7 @@ import io.crashpoint.report.GateReport;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
+import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
@@ -34,7 +35,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Turns a {@link CampaignState} into its progress, or its report. */
 public final class StateReports {
@@ -51,25 +51,37 @@ public final class StateReports {
         totals.getRunCount(Verdict.ERROR) + totals.getRunCount(Verdict.INCONCLUSIVE),
         totals.getRecoveredStateCount(),
         state.getGate().countRuns(),
-        state.getTriage().listGroups(totals).stream()
-            .sorted(Comparator.comparing(group -> group.violation().rule().getSeverity()))
-            .map(
-                group ->
-                    describeFinding(inputs, group, state.getTriage().findConfirmed(group.id())))
-            .toList());
+        describeFindings(inputs, state.getTriage(), totals));
   }
 
   /** A confirmed finding has the message and the seed that the report gives it. */
-  private static FindingProgress describeFinding(
-      CampaignInputs inputs, FindingGroup group, @Nullable ShrunkFinding confirmed) {
-    return new FindingProgress(
-        group.id(),
-        ValueType.formatName(group.violation().rule().getSeverity()),
-        confirmed == null ? group.violation().message() : confirmed.message(),
-        confirmed == null ? group.example().seed() : confirmed.seed(),
-        group.runCount(),
-        inputs.gate() == null && inputs.isMuted(group.example()),
-        confirmed != null);
+  private static List<FindingProgress> describeFindings(
+      CampaignInputs inputs, TriageState triage, CampaignTotals totals) {
+    List<FindingGroup> groups = new ArrayList<>(triage.listGroups(totals));
+    groups.sort(Comparator.comparing(group -> group.violation().rule().getSeverity()));
+    List<FindingProgress> findings = new ArrayList<>();
+    // The report of --fail-fast follows at once, and a gate has not yet compared the finding.
+    int remainingCount = inputs.refinesFindings() ? ViolationText.MAX_EXPLAINED_COUNT : 0;
+    for (FindingGroup group : groups) {
+      ShrunkFinding confirmed = triage.findConfirmed(group.id());
+      boolean isMuted = inputs.gate() == null && inputs.isMuted(group.example());
+      String replayCommand = null;
+      // Any other seed needs the finding's file, which only the report writes.
+      if (confirmed != null && !confirmed.ownConfig() && !isMuted && remainingCount-- > 0) {
+        replayCommand = inputs.commands().formatSeedCommand(confirmed.seed());
+      }
+      findings.add(
+          new FindingProgress(
+              group.id(),
+              ValueType.formatName(group.violation().rule().getSeverity()),
+              confirmed == null ? group.violation().message() : confirmed.message(),
+              confirmed == null ? group.example().seed() : confirmed.seed(),
+              group.runCount(),
+              isMuted,
+              confirmed != null,
+              replayCommand));
+    }
+    return findings;
   }
 
   /** Reads {@code usage} last, since the sites of a large library take seconds to list. */

@@ -1,33 +1,107 @@
 package io.crashpoint.campaign.task;
 
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.FindingFile;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.RunFinding;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Takes each signature of a campaign through shrinking and confirmation, once. */
+/**
+ * Takes each signature of a campaign through shrinking and confirmation. A finding that was shrunk
+ * briefly repeats both with the full budget, once the search has done enough work to keep that a
+ * small share of the campaign (journal/staged-triage.md).
+ */
 final class TriageState {
   /** Negative, so that triage starts before any search task that waits. */
   private static final long FIRST_TASK_ID = -1_000_000_000;
 
-  private final Map<String, FindingGroup> groupsById = new LinkedHashMap<>();
+  /** A search of this many events takes about five to ten times as long as a refinement. */
+  static final long EVENTS_PER_REFINEMENT = 1_500_000;
+
+  /** A campaign with no more findings than this ends by refining all, however short it was. */
+  private static final int MAX_FULLY_REFINED_COUNT = 4;
+
+  private final Map<String, CampaignTask.Shrink> shrinksById = new LinkedHashMap<>();
   private final Map<String, ShrunkFinding> confirmedById = new HashMap<>();
   private final Map<String, Check> failuresById = new TreeMap<>();
+
+  /** The findings with a task that has not ended. */
+  private final Set<String> openIds = new TreeSet<>();
+
+  /** The findings that are confirmed after a brief shrinking, and have no refinement yet. */
+  private final Set<String> briefIds = new TreeSet<>();
+
   private long taskCount;
+  private long refinementCount;
   private double childCpuSeconds;
 
   /** Returns the task of {@code shrink}, or none if its signature already has one. */
   List<NumberedTask> startShrinking(CampaignTask.Shrink shrink) {
-    return groupsById.putIfAbsent(shrink.group().id(), shrink.group()) != null
+    return shrinksById.putIfAbsent(shrink.group().id(), shrink) != null
         ? List.of()
-        : List.of(new NumberedTask(FIRST_TASK_ID + taskCount++, shrink, null));
+        : List.of(openTask(shrink.group().id(), shrink));
+  }
+
+  /**
+   * Returns the refinements that the search of {@code totals} has paid for. Findings that are
+   * neither muted nor known go first, and then the most severe.
+   */
+  List<NumberedTask> startRefinements(
+      CampaignInputs inputs, CampaignTotals totals, boolean hasAllFindings) {
+    long allowedCount =
+        hasAllFindings && shrinksById.size() <= MAX_FULLY_REFINED_COUNT
+            ? MAX_FULLY_REFINED_COUNT
+            : totals.getEventCount() / EVENTS_PER_REFINEMENT;
+    if (refinementCount >= allowedCount || briefIds.isEmpty()) {
+      return List.of();
+    }
+    Set<String> earlierIds =
+        inputs.listEarlierFindings().stream().map(FindingFile::id).collect(Collectors.toSet());
+    List<FindingGroup> chosen =
+        listGroups(totals).stream()
+            .filter(group -> briefIds.contains(group.id()))
+            .sorted(
+                Comparator.<FindingGroup, Boolean>comparing(
+                        group -> inputs.isMuted(group.example()))
+                    .thenComparing(group -> earlierIds.contains(group.id()))
+                    .thenComparing(group -> group.violation().rule().getSeverity()))
+            .limit(allowedCount - refinementCount)
+            .toList();
+    return chosen.stream().map(this::startRefinement).toList();
+  }
+
+  private NumberedTask startRefinement(FindingGroup group) {
+    refinementCount++;
+    briefIds.remove(group.id());
+    CampaignTask.Shrink first = Objects.requireNonNull(shrinksById.get(group.id()));
+    RunFinding briefRun =
+        Objects.requireNonNull(Objects.requireNonNull(confirmedById.get(group.id())).briefRun());
+    // The seeds of another source belong to another configuration.
+    FindingGroup source = first.isMain() ? group : first.group();
+    return openTask(
+        group.id(),
+        new CampaignTask.Refine(
+            new CampaignTask.Shrink(
+                first.fromRerun(), first.sourceIndex(), source.withExample(briefRun))));
+  }
+
+  private NumberedTask openTask(String findingId, CampaignTask task) {
+    openIds.add(findingId);
+    return new NumberedTask(FIRST_TASK_ID + taskCount++, task, null);
   }
 
   List<NumberedTask> addShrinkOutput(long taskId, String findingId, TaskOutput output) {
@@ -42,24 +116,37 @@ final class TriageState {
   void addConfirmOutput(CampaignTask.Confirm task, TaskOutput output) {
     if (output instanceof TaskOutput.Confirmed confirmed) {
       childCpuSeconds += confirmed.cpuSeconds();
-      confirmedById.put(task.findingId(), task.finding());
+      confirmedById.merge(
+          task.findingId(),
+          task.finding(),
+          (brief, full) -> full.addCpuSeconds(brief.cpuSeconds()));
+      openIds.remove(task.findingId());
+      if (task.finding().briefRun() != null) {
+        briefIds.add(task.findingId());
+      }
     } else {
       addFailure(task.findingId(), (TaskOutput.Failed) output);
     }
   }
 
   private void addFailure(String findingId, TaskOutput.Failed failure) {
-    FindingGroup group = Objects.requireNonNull(groupsById.get(findingId));
-    failuresById.put(findingId, ShrunkFinding.createFailure(group, failure.message()));
+    FindingGroup group = Objects.requireNonNull(shrinksById.get(findingId)).group();
+    failuresById.put(
+        findingId,
+        confirmedById.containsKey(findingId)
+            ? new Check("further shrinking of " + findingId, Verdict.ERROR, failure.message())
+            : ShrunkFinding.createFailure(group, failure.message()));
+    openIds.remove(findingId);
   }
 
   boolean isIdle() {
-    return confirmedById.size() + failuresById.size() == groupsById.size();
+    return openIds.isEmpty();
   }
 
   /** Returns every group; those of the main search have the counts of its {@code totals}. */
   List<FindingGroup> listGroups(CampaignTotals totals) {
-    Map<String, FindingGroup> current = new LinkedHashMap<>(groupsById);
+    Map<String, FindingGroup> current = new LinkedHashMap<>();
+    shrinksById.forEach((id, shrink) -> current.put(id, shrink.group()));
     totals.getFindingGroups().forEach(group -> current.replace(group.id(), group));
     return List.copyOf(current.values());
   }

@@ -26,6 +26,7 @@ import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.probe.BoundedReplay;
+import io.crashpoint.triage.shrink.ShrinkBudget;
 import io.crashpoint.triage.shrink.Shrinker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,7 +92,12 @@ class ShrinkerTest {
 
     Finding finding =
         Shrinker.shrinkGroup(
-                executor.getTarget(), executor.getScenarioFactory(), false, group, () -> true)
+                executor.getTarget(),
+                executor.getScenarioFactory(),
+                false,
+                group,
+                ShrinkBudget.FULL,
+                () -> true)
             .finding();
 
     assertThat(finding.scenario().steps())
@@ -182,7 +188,12 @@ class ShrinkerTest {
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {
     return Shrinker.shrinkGroup(
-            executor.getTarget(), executor.getScenarioFactory(), false, group, () -> false)
+            executor.getTarget(),
+            executor.getScenarioFactory(),
+            false,
+            group,
+            ShrinkBudget.FULL,
+            () -> false)
         .finding();
   }
 }

@@ -3,13 +3,18 @@ package io.crashpoint.report.terminal;
 import io.crashpoint.report.Formats;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.FindingProgress;
+import java.util.HashSet;
+import java.util.Set;
 import me.tongfei.progressbar.ConsoleProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 
-/** Shows a campaign's progress on standard error: a bar on a terminal, otherwise sparse lines. */
+/**
+ * Shows a campaign's progress on standard error: a bar on a terminal, otherwise sparse lines. It
+ * announces each finding once.
+ */
 public final class Progress implements AutoCloseable {
   private static final int BAR_WIDTH = 79;
   private static final int BAR_INTERVAL_MILLIS = 250;
@@ -17,6 +22,7 @@ public final class Progress implements AutoCloseable {
 
   private final @Nullable ProgressBar bar;
 
+  private final Set<String> announcedIds = new HashSet<>();
   private long lastLineNanos = System.nanoTime();
 
   public Progress(boolean isTerminal) {
@@ -34,6 +40,7 @@ public final class Progress implements AutoCloseable {
   }
 
   public void showProgress(CampaignProgress progress) {
+    progress.findings().forEach(this::announceFinding);
     long comparisonCount = progress.comparisonRunCount();
     String violated =
         Formats.formatNumber(progress.violatingRunCount())
@@ -42,11 +49,12 @@ public final class Progress implements AutoCloseable {
                 ? ""
                 : ", " + Formats.formatCount(comparisonCount, "comparison run"));
     long plannedCount = progress.plannedRunCount();
+    String shrinking =
+        progress.findings().stream().allMatch(FindingProgress::confirmed) ? "" : ", shrinking";
     if (bar != null) {
-      boolean shrinking = !progress.findings().stream().allMatch(FindingProgress::confirmed);
       bar.maxHint(plannedCount == 0 ? -1 : plannedCount)
           .stepTo(progress.runCount())
-          .setExtraMessage(violated + (shrinking ? ", shrinking" : ""));
+          .setExtraMessage(violated + shrinking);
     } else if (System.nanoTime() - lastLineNanos >= LINE_INTERVAL_NANOS) {
       lastLineNanos = System.nanoTime();
       System.err.println(
@@ -55,7 +63,19 @@ public final class Progress implements AutoCloseable {
               + " runs, "
               + violated
               + ", "
-              + Formats.formatCount(progress.recoveredStateCount(), "recovered state"));
+              + Formats.formatCount(progress.recoveredStateCount(), "recovered state")
+              + shrinking);
+    }
+  }
+
+  private void announceFinding(FindingProgress finding) {
+    if (finding.replayCommand() != null && announcedIds.add(finding.id())) {
+      String text =
+          "found %s [%s]: %s\n  replay      %s"
+              .formatted(
+                  finding.id(), finding.severity(), finding.message(), finding.replayCommand());
+      String erasedBar = bar == null ? "" : "\r" + " ".repeat(BAR_WIDTH) + "\r";
+      System.err.println(erasedBar + Formats.replaceControlCharacters(text));
     }
   }
 

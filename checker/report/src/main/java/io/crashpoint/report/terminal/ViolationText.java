@@ -124,6 +124,9 @@ public final class ViolationText {
     if (!reported.finding().scenario().masks().isEmpty()) {
       lines.add("needs a mask to replay: without it, the run ends at a more frequent finding");
     }
+    if (reported.briefTriage()) {
+      lines.add("shrunk only briefly; crashpoint explain finds a shorter run and better suspects");
+    }
     appendList("finding", lines, lines.size());
     if (report.gate() == null && !report.isMuted(reported)) {
       appendField("to mute", report.formatMute(reported));

@@ -60,6 +60,12 @@ public record FindingGroup(
     return new FindingGroup(List.of(), firstRunId, runCount, profiles, symptomIds, masks);
   }
 
+  /** Returns this group with a further example, which counts as no run. */
+  public FindingGroup withExample(RunFinding example) {
+    return mergeGroup(
+        new FindingGroup(List.of(example), firstRunId, 0, profiles, symptomIds, masks));
+  }
+
   /** Returns the runs of both groups. The order of merges does not change the result. */
   public FindingGroup mergeGroup(FindingGroup other) {
     return new FindingGroup(

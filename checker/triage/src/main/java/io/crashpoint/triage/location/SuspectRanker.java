@@ -40,9 +40,6 @@ public final class SuspectRanker {
   private static final int MAX_LOCATION_COUNT = 8;
   private static final int ORDINARY_RUN_COUNT = 24;
 
-  /** With more classes, loading and compiling a library's instrumented copy takes seconds. */
-  private static final int MAX_SMALL_CLASS_COUNT = 200;
-
   private static final double MEAN_SURPRISE_WEIGHT = 3;
   private static final double CALLEE_SURPRISE_WEIGHT = 1.7;
   private static final double VIOLATION_SURPRISE_WEIGHT = 1.8;
@@ -111,9 +108,9 @@ public final class SuspectRanker {
       BooleanSupplier overdue) {
     if (finding.cause().isMissingSync()
         && changedMethods.isEmpty()
-        && target.getLibraryCode().countClasses() > MAX_SMALL_CLASS_COUNT) {
+        && target.getLibraryCode().isLarge()) {
       // The stack of the unsynced call would outweigh the spectra (journal/real-bugs.md).
-      List<CodeLocation> frames = listActionFrames(target.getLibraryCode(), finding.cause());
+      List<CodeLocation> frames = rankFrames(target.getLibraryCode(), finding.cause());
       if (!frames.isEmpty()) {
         return frames;
       }
@@ -151,17 +148,22 @@ public final class SuspectRanker {
         .toList();
   }
 
-  /** Returns one frame of each method in the stacks of the actions of {@code cause}. */
-  private static List<CodeLocation> listActionFrames(LibraryCode code, Cause cause) {
+  /**
+   * Returns one frame of each method in the stacks of the actions and faults of {@code cause}, the
+   * most likely first. It makes no run.
+   */
+  public static List<CodeLocation> rankFrames(LibraryCode code, Cause cause) {
     Map<String, Double> weights =
         weighFrames(cause, Cause.StackKind.ACTION, CodeLocation::formatTopLevelMethod);
+    weighFrames(cause, Cause.StackKind.FAULT, CodeLocation::formatTopLevelMethod)
+        .forEach((method, weight) -> weights.merge(method, weight, Double::sum));
     Set<String> methods = new HashSet<>();
     return cause.stacks().stream()
-        .filter(stack -> stack.kind() == Cause.StackKind.ACTION)
         .flatMap(stack -> stack.frames().stream())
         .filter(
             frame ->
-                code.getMethod(frame.formatTopLevelMethod()).hasLogic()
+                weights.containsKey(frame.formatTopLevelMethod())
+                    && code.getMethod(frame.formatTopLevelMethod()).hasLogic()
                     && methods.add(frame.formatTopLevelMethod()))
         .sorted(
             Comparator.comparingDouble(

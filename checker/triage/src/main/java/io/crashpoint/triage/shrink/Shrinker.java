@@ -14,6 +14,7 @@ import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.RunStatistics;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.RunFinding;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,12 +27,6 @@ import java.util.function.Function;
  * result is a function of the run alone, unless its host declares it overdue.
  */
 public final class Shrinker {
-  /** In the units of {@link RunStatistics#getWork}; about eight CPU seconds. */
-  private static final long MAX_WORK = 20_000_000;
-
-  /** The budget is at least the work of this many runs of the example. */
-  private static final int MIN_TRIAL_COUNT = 6;
-
   /** Trials end after so much work without a success, for each step that the run still has. */
   private static final long MAX_FAILED_WORK_PER_STEP = 250_000;
 
@@ -40,14 +35,8 @@ public final class Shrinker {
 
   private static final long LARGE_SNAPSHOT_BYTES = 100_000;
 
-  /** The last edits decide what faults a report names, so they have work of their own. */
-  private static final long MAX_FAULT_SIMPLIFICATION_WORK = 3_000_000;
-
-  private static final long MAX_SWITCH_REMOVAL_WORK = 4_000_000;
-
   // After so many failures in a row, a run of medium length is edited in small parts. A long run
-  // gains more
-  // from a large edit that succeeds by chance.
+  // gains more from a large edit that succeeds by chance.
   private static final int MAX_UNBOUNDED_FAILURE_COUNT = 6;
   private static final int MIN_BOUNDED_STEP_COUNT = 10;
   private static final int MAX_BOUNDED_STEP_COUNT = 32;
@@ -73,15 +62,29 @@ public final class Shrinker {
                   .withOptionalFaults(statistics::isStepSkipped)
                   .withOptionalAddressedFaults(statistics.getSkippedFaults()));
     }
+
+    /** Returns the shrunk run as an example of its group. */
+    public RunFinding createRunFinding() {
+      RunFinding example = finding.group().example();
+      return new RunFinding(
+          example.id(),
+          example.signature(),
+          example.symptomId(),
+          finding.violation(),
+          finding.seed(),
+          finding.traceDigest(),
+          statistics.getEventCount(),
+          finding.cause().masks());
+    }
   }
 
   private final Reproducer reproducer;
+  private final ShrinkBudget budget;
   private final BooleanSupplier overdue;
   private final ShrinkState state;
-  private long unchargedWork;
-  private long workBudget;
 
-  private Shrinker(Reproducer reproducer, BooleanSupplier overdue) {
+  private Shrinker(Reproducer reproducer, ShrinkBudget budget, BooleanSupplier overdue) {
+    this.budget = budget;
     this.overdue = overdue;
     this.reproducer = reproducer;
     state = new ShrinkState(reproducer);
@@ -99,9 +102,10 @@ public final class Shrinker {
       ScenarioFactory factory,
       boolean keepsNode,
       FindingGroup group,
+      ShrinkBudget budget,
       BooleanSupplier overdue) {
     Shrinker shrinker =
-        new Shrinker(new Reproducer(target, factory, keepsNode, group.example()), overdue);
+        new Shrinker(new Reproducer(target, factory, keepsNode, group.example()), budget, overdue);
     shrinker.shrinkRun(target.getTarget().getSettingChoices());
     Trial shrunk = shrinker.state.getBest();
 
@@ -130,8 +134,8 @@ public final class Shrinker {
               candidate.simplifiedSettings.addAll(
                   List.of(ClusterSettings.SNAPSHOT_BYTES, ClusterSettings.SNAPSHOT_CHUNK_BYTES)));
     }
-    unchargedWork = reproducer.getWork();
-    workBudget = Math.max(MAX_WORK, MIN_TRIAL_COUNT * state.getBest().work());
+    long unchargedWork = reproducer.getWork();
+    long workBudget = Math.max(budget.maxWork, budget.minTrialCount * state.getBest().work());
     Function<Trial, List<Edit>> generator = trial -> EditGenerator.listEdits(trial, libraryChoices);
     do {
       if (applyEdits(generator, /* isBounded= */ false, unchargedWork, workBudget)) {
@@ -164,7 +168,7 @@ public final class Shrinker {
           trial -> SwitchEdits.listEdits(trial, grouping),
           /* isBounded= */ true,
           startWork,
-          MAX_SWITCH_REMOVAL_WORK);
+          budget.maxSwitchRemovalWork);
     }
   }
 
@@ -212,7 +216,7 @@ public final class Shrinker {
     long startWork = reproducer.getWork();
     for (Setting<?> setting :
         List.of(EnvironmentSettings.PREEMPTION, EnvironmentSettings.DISK_MODEL)) {
-      if (hasBudget(startWork, MAX_FAULT_SIMPLIFICATION_WORK)
+      if (hasBudget(startWork, budget.maxFaultSimplificationWork)
           && EditGenerator.isSimplifiable(state.getBest().scenario().settings(), setting)) {
         tryEdit(candidate -> candidate.simplifiedSettings.add(setting));
       }
@@ -222,7 +226,7 @@ public final class Shrinker {
       StepRelativeFault fault = state.getBest().faults().get(index);
       for (FaultEffect effect : listSimplerEffects(fault.effect())) {
         if (effect.equals(fault.effect())
-            || !hasBudget(startWork, MAX_FAULT_SIMPLIFICATION_WORK)
+            || !hasBudget(startWork, budget.maxFaultSimplificationWork)
             || tryEdit(candidate -> candidate.faults.put(faultIndex, fault.withEffect(effect)))) {
           break;
         }
