@@ -103,7 +103,11 @@ public final class FileCalls {
   @Replaces(File.class)
   public static boolean createNewFile(File file) throws IOException {
     try {
-      Files.createFile(PathCalls.resolveFile(file));
+      Path path = PathCalls.resolveFile(file);
+      if (path.getFileSystem() instanceof DiskFileSystem disk && disk.hasEntry(path)) {
+        return false; // The exception would cost more than the rest of the call.
+      }
+      Files.createFile(path);
       return true;
     } catch (FileAlreadyExistsException exception) {
       return false;

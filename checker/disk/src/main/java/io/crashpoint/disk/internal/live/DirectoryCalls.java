@@ -105,7 +105,7 @@ public final class DirectoryCalls {
       return volume.root;
     }
     Inode directory = peekInode(prefix);
-    return directory == null ? null : directory.children.get(path.getLastName());
+    return directory == null ? null : directory.findChild(path.getLastName());
   }
 
   /** A UTF-16 unit takes at most 3 bytes in UTF-8, so a short name needs no encoding. */

@@ -197,12 +197,19 @@ final class Mapping {
     ByteBuffer loaded = ByteBuffer.allocate(target.capacity());
     content.readBytes(part.start(), loaded.capacity(), loaded);
     ByteBuffer previous = slicePart(fileBytes, part);
-    int firstIndex = loaded.clear().mismatch(previous);
-    for (int index = firstIndex; firstIndex >= 0 && index < loaded.capacity(); index++) {
-      if (loaded.get(index) != previous.get(index)) {
+    for (int index = findMismatch(loaded, previous, 0);
+        index >= 0;
+        index = findMismatch(loaded, previous, index)) {
+      for (; index < loaded.capacity() && loaded.get(index) != previous.get(index); index++) {
         previous.put(index, loaded.get(index));
         target.put(index, loaded.get(index));
       }
     }
+  }
+
+  /** Returns the first index from {@code startIndex} on at which the buffers differ, or -1. */
+  private static int findMismatch(ByteBuffer first, ByteBuffer second, int startIndex) {
+    int distance = first.position(startIndex).mismatch(second.position(startIndex));
+    return distance < 0 ? -1 : startIndex + distance;
   }
 }

@@ -160,11 +160,12 @@ public final class MappingTable implements MappedBuffers {
       Mapping mapping = view.mapping;
       mapping.isStoring = true;
       try {
-        for (Range page : mapping.listChangedPages(view.range)) {
+        Range stored = new Range(view.range.start() + index, view.range.start() + index + length);
+        Range candidates = length == 0 ? view.range : stored.clipTo(view.range);
+        for (Range page : mapping.listChangedPages(candidates)) {
           mapping.file.storePage(page, mapping.findChangedSpan(page), mapping.sliceMemory(page));
         }
         // A store that changes no byte still makes its page dirty.
-        Range stored = new Range(view.range.start() + index, view.range.start() + index + length);
         for (Range page : mapping.listDiscardedPages(stored)) {
           mapping.file.storePage(page, stored.clipTo(page), mapping.sliceMemory(page));
         }

@@ -294,6 +294,41 @@ public final class SimulatedProvider extends FileSystemProvider {
     return String.valueOf(path.getFileName()).startsWith(".");
   }
 
+  /** From JDK 20 on, this overrides a method that creates an exception for a missing file. */
+  @SuppressWarnings("MissingOverride")
+  public boolean exists(Path path, LinkOption... options) {
+    try {
+      return findInode(path) != null;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
+  /** Like {@link #exists}; returns null if {@code path} is missing. */
+  @SuppressWarnings("MissingOverride")
+  public <A extends BasicFileAttributes> @Nullable A readAttributesIfExists(
+      Path path, Class<A> type, LinkOption... options) throws IOException {
+    checkAttributeType(type);
+    try {
+      Inode inode = findInode(path);
+      return inode == null ? null : type.cast(new SimulatedAttributes(inode));
+    } catch (NoSuchFileException missingDirectory) {
+      return null;
+    }
+  }
+
+  private static @Nullable Inode findInode(Path path) throws IOException {
+    Location location = resolvePath(path);
+    getCalls(path).admitStat(location);
+    return location.inode();
+  }
+
+  private static void checkAttributeType(Class<?> type) {
+    if (!type.isAssignableFrom(PosixFileAttributes.class)) {
+      throw Unsupported.createException(type.getSimpleName());
+    }
+  }
+
   @Override
   public void checkAccess(Path path, AccessMode... modes) throws IOException {
     Inode inode = statInode(path);
@@ -315,9 +350,7 @@ public final class SimulatedProvider extends FileSystemProvider {
   @Override
   public <A extends BasicFileAttributes> A readAttributes(
       Path path, Class<A> type, LinkOption... options) throws IOException {
-    if (!type.isAssignableFrom(PosixFileAttributes.class)) {
-      throw Unsupported.createException(type.getSimpleName());
-    }
+    checkAttributeType(type);
     return type.cast(new SimulatedAttributes(statInode(path)));
   }
 
