@@ -63,6 +63,11 @@ final class EvidenceRecorder implements RunListener {
   }
 
   @Override
+  public boolean readsLog() {
+    return true;
+  }
+
+  @Override
   public void onLog(long timeMicros, int node, String text) {
     log.appendText(timeMicros, node, text);
   }

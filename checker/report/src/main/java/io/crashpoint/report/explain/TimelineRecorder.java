@@ -157,6 +157,11 @@ public final class TimelineRecorder implements RunListener {
   }
 
   @Override
+  public boolean readsLog() {
+    return true;
+  }
+
+  @Override
   public void onLog(long timeMicros, int node, String text) {
     for (LibraryLog.Line line : log.appendText(timeMicros, node, text)) {
       if (!line.text().startsWith("\t") && !line.text().isBlank()) {

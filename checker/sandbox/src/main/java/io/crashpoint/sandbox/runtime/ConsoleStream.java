@@ -7,8 +7,10 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands for a target's {@code System.out} and {@code System.err}, and writes to the running node's
@@ -19,6 +21,19 @@ public final class ConsoleStream extends PrintStream {
   /** One stream for all threads would make parallel runs wait for its lock. */
   private static final ThreadLocal<PrintStream> STREAMS =
       ThreadLocal.withInitial(ConsoleStream::new);
+
+  /** The methods of an exception that printing it may call. */
+  private static final List<String> PRINTING_METHODS =
+      List.of(
+          "toString()Ljava/lang/String;",
+          "getMessage()Ljava/lang/String;",
+          "getLocalizedMessage()Ljava/lang/String;",
+          "getCause()Ljava/lang/Throwable;",
+          "getStackTrace()[Ljava/lang/StackTraceElement;",
+          "printStackTrace(Ljava/io/PrintStream;)V");
+
+  /** Ends a cycle of causes. */
+  private static final int MAX_CAUSE_DEPTH = 20;
 
   private static final class NodeLog extends OutputStream {
     @Override
@@ -77,9 +92,39 @@ public final class ConsoleStream extends PrintStream {
 
   /** Prints with one call, because the JDK would enter the real monitor of {@code stream}. */
   public static void printStackTrace(Throwable exception, PrintStream stream) {
+    if (canSkipPrinting(exception, stream)) {
+      return;
+    }
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     exception.printStackTrace(new PrintStream(text, false, StandardCharsets.UTF_8));
     stream.print(text.toString(StandardCharsets.UTF_8));
+  }
+
+  /**
+   * Returns whether printing {@code exception} to {@code stream} has no effect: nobody reads the
+   * text, and no code of the target would run. A search and a replay therefore stay equal.
+   */
+  public static boolean canSkipPrinting(Throwable exception, PrintStream stream) {
+    if (!(stream instanceof ConsoleStream) || !isLogDiscarded()) {
+      return false;
+    }
+    Throwable current = exception;
+    for (int depth = 0; depth < MAX_CAUSE_DEPTH && hasOnlyJdkMethods(current); depth++) {
+      current = current.getCause();
+      if (current == null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean hasOnlyJdkMethods(Throwable exception) {
+    return exception.getSuppressed().length == 0
+        && PRINTING_METHODS.stream().noneMatch(method -> Overrides.hasOverride(exception, method));
+  }
+
+  private static boolean isLogDiscarded() {
+    return Sandbox.getCurrent().getRunState().isLogDiscarded;
   }
 
   public static void printStackTrace(Throwable exception, PrintWriter writer) {
@@ -87,6 +132,13 @@ public final class ConsoleStream extends PrintStream {
     exception.printStackTrace(new PrintWriter(text));
     // Only println flushes a writer with automatic flushing.
     writer.println(text.toString().stripTrailing());
+  }
+
+  @Override
+  public void println(@Nullable String line) {
+    if (!isLogDiscarded()) {
+      super.println(line);
+    }
   }
 
   /** Formats without the real monitor, since a thread can be suspended in a {@code toString}. */

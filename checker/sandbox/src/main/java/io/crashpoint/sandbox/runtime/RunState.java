@@ -21,7 +21,7 @@ public final class RunState {
   private final Random random;
 
   /** For each class name, the number of its instances that have received a hash code. */
-  private final Map<String, Integer> hashedObjectCounts = new HashMap<>();
+  private final Map<String, int[]> hashedObjectCounts = new HashMap<>();
 
   private final Map<Class<?>, Object> singletons = new HashMap<>();
   private final SlowLoops slowLoops = new SlowLoops();
@@ -29,6 +29,7 @@ public final class RunState {
   private long offeredHashSeed;
   private @Nullable String deniedAccess;
   long hashSalt;
+  boolean isLogDiscarded;
   boolean assertionsEnabled;
 
   /** In a static initializer, the sandbox state to restore at its end; otherwise null. */
@@ -44,6 +45,11 @@ public final class RunState {
 
   public void setAssertionsEnabled(boolean enabled) {
     assertionsEnabled = enabled;
+  }
+
+  /** If nobody reads what the nodes log, {@link ConsoleStream} does not format it. */
+  public void setLogDiscarded(boolean isDiscarded) {
+    isLogDiscarded = isDiscarded;
   }
 
   public Random getRandom() {
@@ -66,7 +72,7 @@ public final class RunState {
 
   /** Returns a non-zero hash code for the next instance of {@code className} that needs one. */
   public int createHashCode(String className, boolean isSeeded) {
-    int count = hashedObjectCounts.merge(className, 1, Integer::sum);
+    int count = ++hashedObjectCounts.computeIfAbsent(className, name -> new int[1])[0];
     long classSeed = Digests.combine((isSeeded ? seed : 0) + hashSalt, className.hashCode());
     return (int) Digests.combine(classSeed, count) | 1 << 30;
   }

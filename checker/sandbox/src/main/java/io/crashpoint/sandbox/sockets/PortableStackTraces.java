@@ -31,7 +31,9 @@ public final class PortableStackTraces {
 
   @Replaces(Throwable.class)
   public static void printStackTrace(Throwable exception, PrintStream stream) {
-    ConsoleStream.printStackTrace(createCopy(exception), stream);
+    if (!ConsoleStream.canSkipPrinting(exception, stream)) {
+      ConsoleStream.printStackTrace(createCopy(exception), stream);
+    }
   }
 
   @Replaces(Throwable.class)
@@ -83,6 +85,13 @@ public final class PortableStackTraces {
         }
       }
       return copy;
+    }
+
+    /** The copy gets the frames of its original. */
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized")
+    public Throwable fillInStackTrace() {
+      return this;
     }
 
     @Override

@@ -51,6 +51,7 @@ public final class Recorder {
     digest = new TraceDigest();
     budget = new WorkBudget(context);
     earlier = null;
+    context.sandbox().getRunState().setLogDiscarded(!listener.readsLog());
   }
 
   /**

@@ -13,7 +13,12 @@ import io.crashpoint.trace.RecoveredState;
 public interface RunListener {
   RunListener NONE = new RunListener() {};
 
-  /** Called with any part of what the library logs. */
+  /** Returns whether {@link #onLog} needs the whole log, which is expensive to format. */
+  default boolean readsLog() {
+    return false;
+  }
+
+  /** Called with any part of what the library logs, if {@link #readsLog} holds. */
   default void onLog(long timeMicros, int node, String text) {}
 
   default void onStep(int stepIndex, long timeMicros) {}

@@ -41,6 +41,7 @@ public record RunContext(
     sandbox
         .getRunState()
         .setAssertionsEnabled(scenario.settings().getValue(JvmSettings.ASSERTIONS));
+    sandbox.getRunState().setLogDiscarded(true);
     if (target.isSalted()) {
       sandbox.getRunState().enableHashSalt();
     }

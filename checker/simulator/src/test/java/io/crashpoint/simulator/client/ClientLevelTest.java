@@ -180,6 +180,11 @@ class ClientLevelTest {
     RunListener listener =
         new RunListener() {
           @Override
+          public boolean readsLog() {
+            return true;
+          }
+
+          @Override
           public void onLog(long timeMicros, int node, String text) {
             lines.add(text);
           }

@@ -393,6 +393,11 @@ class NodeThreadsTest {
         FakeRuns.createScenario(yaml),
         new RunListener() {
           @Override
+          public boolean readsLog() {
+            return true;
+          }
+
+          @Override
           public void onLog(long timeMicros, int node, String text) {
             consoleText.append(text);
           }
