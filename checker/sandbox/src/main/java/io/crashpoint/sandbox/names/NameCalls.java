@@ -11,6 +11,8 @@ import java.net.UnknownHostException;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,11 @@ public final class NameCalls {
   private static final Pattern HOST_NAME =
       Pattern.compile("(?!(.*\\.)?invalid\\.?$|[0-9.]+$|.*\\.\\.)\\w[\\w.-]{0,252}");
 
+  private static final int MAX_CACHED_NAME_COUNT = 1_024;
+
+  /** The initial addresses of valid names. A server may look up its peers for each message. */
+  private static final Map<String, InetAddress> ADDRESSES_BY_NAME = new ConcurrentHashMap<>();
+
   private NameCalls() {}
 
   /**
@@ -43,6 +50,10 @@ public final class NameCalls {
   public static InetAddress getByName(@Nullable String host) throws UnknownHostException {
     if (host == null || host.isEmpty() || host.equalsIgnoreCase("localhost")) {
       return LOOPBACK_ADDRESS;
+    }
+    InetAddress initial = ADDRESSES_BY_NAME.get(host);
+    if (initial != null) {
+      return getCurrentAddress(host, initial);
     } else if (IPV4_ADDRESS.matcher(host).matches()) {
       return InetAddress.getByName(host);
     } else if (IPV6_ADDRESS.matcher(host).matches()) {
@@ -57,12 +68,22 @@ public final class NameCalls {
       throw new UnknownHostException(host + ": Name or service not known");
     }
     long hash = name.chars().asLongStream().reduce(0, Digests::combine);
-    InetAddress initial =
+    initial =
         InetAddress.getByAddress(
             host, new byte[] {10, (byte) (hash >> 16), (byte) (hash >> 8), (byte) hash});
-    return Sandbox.getCurrent().getEnvironment() instanceof NameResolver resolver
-        ? InetAddress.getByAddress(host, resolver.getCurrentAddress(initial).getAddress())
-        : initial;
+    if (ADDRESSES_BY_NAME.size() < MAX_CACHED_NAME_COUNT) {
+      ADDRESSES_BY_NAME.put(host, initial);
+    }
+    return getCurrentAddress(host, initial);
+  }
+
+  private static InetAddress getCurrentAddress(String host, InetAddress initial)
+      throws UnknownHostException {
+    InetAddress current =
+        Sandbox.getCurrent().getEnvironment() instanceof NameResolver resolver
+            ? resolver.getCurrentAddress(initial)
+            : initial;
+    return InetAddress.getByAddress(host, current.getAddress());
   }
 
   @Replaces(InetAddress.class)

@@ -39,6 +39,18 @@ public final class UnsupportedCalls {
   /** Ends a cycle of causes. */
   private static final int MAX_CAUSE_DEPTH = 20;
 
+  private static final ClassValue<Boolean> USES_GET_CAUSE_OF_JDK =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            return type.getMethod("getCause").getDeclaringClass().getClassLoader() == null;
+          } catch (NoSuchMethodException | LinkageError unresolvableSignature) {
+            return false;
+          }
+        }
+      };
+
   private UnsupportedCalls() {}
 
   /**
@@ -47,7 +59,9 @@ public final class UnsupportedCalls {
    */
   public static boolean isOutOfMemory(Throwable exception) {
     Throwable current = exception;
-    for (int depth = 0; depth < MAX_CAUSE_DEPTH && usesGetCauseOfJdk(current); depth++) {
+    for (int depth = 0;
+        depth < MAX_CAUSE_DEPTH && USES_GET_CAUSE_OF_JDK.get(current.getClass());
+        depth++) {
       Throwable cause = current.getCause();
       if (cause == null) {
         break;
@@ -55,16 +69,6 @@ public final class UnsupportedCalls {
       current = cause;
     }
     return current instanceof OutOfMemoryError;
-  }
-
-  private static boolean usesGetCauseOfJdk(Throwable exception) {
-    try {
-      return exception.getClass().getClassLoader() == null
-          || exception.getClass().getMethod("getCause").getDeclaringClass().getClassLoader()
-              == null;
-    } catch (NoSuchMethodException | LinkageError unresolvableSignature) {
-      return false;
-    }
   }
 
   /**

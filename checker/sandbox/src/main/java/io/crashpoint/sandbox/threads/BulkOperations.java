@@ -1,14 +1,11 @@
 package io.crashpoint.sandbox.threads;
 
-import java.util.regex.Pattern;
+import java.util.Set;
 
 /** Recognizes loops over data in the JDK and in dependencies, which have no iteration counters. */
 final class BulkOperations {
-  /** Matches {@code class.method}. It names public entry points, which are equal on every JDK. */
-  private static final Pattern BULK_METHODS =
-      Pattern.compile(
-          "java\\.util\\.stream\\..*|.*\\.(forEach\\w*|removeIf|replaceAll|setAll|sort)"
-              + "|java\\.util\\.Collections\\.(min|max)");
+  private static final Set<String> BULK_METHOD_NAMES =
+      Set.of("removeIf", "replaceAll", "setAll", "sort");
 
   private BulkOperations() {}
 
@@ -20,7 +17,16 @@ final class BulkOperations {
             frames ->
                 frames
                     .takeWhile(frame -> !frame.getMethodName().equals("runCurrentBody"))
-                    .map(frame -> frame.getClassName() + '.' + frame.getMethodName())
-                    .anyMatch(BULK_METHODS.asMatchPredicate()));
+                    .anyMatch(BulkOperations::isBulkOperation));
+  }
+
+  /** Accepts only public entry points, which are equal on every JDK. */
+  private static boolean isBulkOperation(StackWalker.StackFrame frame) {
+    String methodName = frame.getMethodName();
+    return frame.getClassName().startsWith("java.util.stream.")
+        || (methodName.startsWith("forEach") && methodName.indexOf('$') < 0)
+        || BULK_METHOD_NAMES.contains(methodName)
+        || (frame.getClassName().equals("java.util.Collections")
+            && (methodName.equals("min") || methodName.equals("max")));
   }
 }

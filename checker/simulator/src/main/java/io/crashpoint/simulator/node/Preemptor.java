@@ -12,7 +12,6 @@ import io.crashpoint.simulator.run.KeyedRandom;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Digests;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -103,7 +102,7 @@ public final class Preemptor implements PreemptionPolicy {
   private final long[] priorities = new long[PRIORITY_SLOT_COUNT];
 
   /** By a method's hash, whether the current incarnation has reached one of its points. */
-  private final BitSet executedSlots = new BitSet(SLOT_COUNT);
+  private final boolean[] executedSlots = new boolean[SLOT_COUNT];
 
   private long taskCount;
   private long stepKey;
@@ -230,15 +229,20 @@ public final class Preemptor implements PreemptionPolicy {
       String site,
       int pointHash,
       boolean isContended) {
-    long identity = pointIdentities.drawNumber(Digests.combine(0, pointHash));
+    long pointKey = Digests.combine(0, pointHash);
+    pointIdentities.countEvent(pointKey);
     int methodHash = PreemptionPolicy.getMethodHash(pointHash);
     Kind kind = null;
     if (drawsSwitches) {
       kind =
           pointHash == NESTED_LOCK_POINT_HASH
-              ? drawInversionSwitch(identity)
+              ? drawInversionSwitch(pointIdentities.getLatestNumber(pointKey))
               : drawSwitch(thread, runnableThreads, methodHash, isContended);
     }
+    if (kind == null && listedIds.length == 0) {
+      return NO_SWITCH;
+    }
+    long identity = pointIdentities.getLatestNumber(pointKey);
     if (kind == null || !filter.keepsMethod(createMethodId(methodHash))) {
       kind = findListedSwitch(identity);
     }
@@ -319,12 +323,12 @@ public final class Preemptor implements PreemptionPolicy {
 
   /** A new process loads its classes again. */
   void startIncarnation() {
-    executedSlots.clear();
+    Arrays.fill(executedSlots, false);
   }
 
   private boolean recordFirstExecution(int slot) {
-    boolean isFirst = !executedSlots.get(slot);
-    executedSlots.set(slot);
+    boolean isFirst = !executedSlots[slot];
+    executedSlots[slot] = true;
     return isFirst;
   }
 

@@ -38,6 +38,9 @@ final class RecentExceptions {
   private static final Pattern POOL_CLASSES =
       Pattern.compile(".*\\.concurrent\\.(ThreadPoolExecutor|ForkJoinPool)");
 
+  private static final Set<String> EXPECTED_EXCEPTION_NAMES =
+      Set.of("CancellationException", "RejectedExecutionException");
+
   private record CaughtException(
       Throwable exception, long timeMicros, @Nullable ScheduledThread thread) {
     /** The worker of a pool outlives its task, and ends when it is idle. */
@@ -190,10 +193,7 @@ final class RecentExceptions {
   static boolean isUnchecked(Throwable exception) {
     return exception instanceof Error
         || (exception instanceof RuntimeException
-            && !exception
-                .getClass()
-                .getSimpleName()
-                .matches("(Cancellation|RejectedExecution)Exception"));
+            && !EXPECTED_EXCEPTION_NAMES.contains(exception.getClass().getSimpleName()));
   }
 
   /** The end of a file and an interrupt are ordinary control flow. */

@@ -39,8 +39,19 @@ public final class KeyedRandom {
 
   /** Returns the number of the next event with {@code key}. */
   public long drawNumber(long key) {
+    countEvent(key);
+    return getLatestNumber(key);
+  }
+
+  /** Like {@link #drawNumber}, for an event whose number is rarely needed. */
+  public void countEvent(long key) {
+    drawCounts[(int) key & (drawCounts.length - 1)]++;
+  }
+
+  /** Returns the number of the event with {@code key} that was just counted. */
+  public long getLatestNumber(long key) {
     return Digests.combine(
-        Digests.combine(seed, key), ++drawCounts[(int) key & (drawCounts.length - 1)]);
+        Digests.combine(seed, key), drawCounts[(int) key & (drawCounts.length - 1)]);
   }
 
   /** Returns a value from 0 through {@code maximum} for the next event with {@code key}. */
