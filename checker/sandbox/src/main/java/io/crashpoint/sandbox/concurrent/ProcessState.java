@@ -14,11 +14,13 @@ public final class ProcessState extends StaticFields {
   /** The index of this class among those with static fields per incarnation. */
   public static final int INDEX = 0;
 
+  private static final ProcessState PROTOTYPE = new ProcessState();
+
   int unnamedThreadCount;
   SimulatedThread.@Nullable UncaughtExceptionHandler defaultExceptionHandler;
 
   private @Nullable ClassLoader targetLoader;
-  private final Map<String, Logger> loggers = new HashMap<>();
+  private Map<String, Logger> loggers = Map.of();
 
   /** Returns the running process's loggers of {@code java.util.logging}, by name. */
   public static Map<String, Logger> getLoggers() {
@@ -26,7 +28,7 @@ public final class ProcessState extends StaticFields {
   }
 
   static ProcessState getCurrent() {
-    return (ProcessState) getInstance(INDEX, ProcessState.class);
+    return (ProcessState) getInstance(INDEX, PROTOTYPE);
   }
 
   /** A node has one loader, so the stack is searched once in each incarnation. */
@@ -40,5 +42,7 @@ public final class ProcessState extends StaticFields {
   }
 
   @Override
-  protected void initialize() {}
+  protected void initialize() {
+    loggers = new HashMap<>();
+  }
 }

@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * processor, which keeps waits cheap. That is a guess, so a stall that follows must be confirmed.
  */
 public final class SlowLoops {
+  /** The longest suspension of a loop. */
+  public static final long MAX_DELAY_MICROS = 200_000;
+
+  /** A loop that was suspended for less cannot explain a stall. */
+  public static final long SLOW_LOOP_MICROS = 100_000;
+
   private long slowSliceCount;
   private boolean confirming;
   private long remainingBudget;
@@ -36,6 +42,10 @@ public final class SlowLoops {
     confirming = true;
     remainingBudget = budget;
     return true;
+  }
+
+  public boolean isConfirming() {
+    return confirming;
   }
 
   /** Returns the trial of a slow loop, or null if none is due. */

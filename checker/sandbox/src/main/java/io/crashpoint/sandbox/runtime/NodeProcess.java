@@ -28,4 +28,7 @@ public interface NodeProcess {
   boolean isInitializingClass();
 
   JdkGlobals getGlobals();
+
+  /** Returns the static fields of the node's initialized classes, by the index of each class. */
+  @Nullable Object[] getFieldHolders();
 }

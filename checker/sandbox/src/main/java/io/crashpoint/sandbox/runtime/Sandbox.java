@@ -26,6 +26,7 @@ public final class Sandbox {
 
   private static final int EVENTS_PER_DEPTH_CHECK = 1_024;
   private static final int MAX_TARGET_FRAME_COUNT = 4_000;
+  private static final Object[] NO_FIELD_HOLDERS = {};
   private static final ThreadLocal<Sandbox> CURRENT = ThreadLocal.withInitial(Sandbox::new);
   private static final StackWalker STACK_WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
@@ -34,6 +35,10 @@ public final class Sandbox {
   private final List<Integer> heldLockStripes = new ArrayList<>();
   private @Nullable SandboxedProcess environment;
   private @Nullable NodeProcess process;
+
+  /** A copy of {@link NodeProcess#getFieldHolders}, which saves two loads at each static access. */
+  private @Nullable Object[] fieldHolders = NO_FIELD_HOLDERS;
+
   private RunState runState = new RunState(0);
   private @Nullable LoopTrial taskTrial;
   private long delegatedCpuNanos;
@@ -103,7 +108,7 @@ public final class Sandbox {
 
   /** {@code process} holds the node's threads, if its target has any. */
   public void enterTask(SandboxedProcess environment, @Nullable NodeProcess process) {
-    this.process = process;
+    setProcess(process);
     this.environment = environment;
     remainingBudget = BASE_BUDGET;
     taskTrial = null;
@@ -113,9 +118,24 @@ public final class Sandbox {
     budgetExceeded = false;
   }
 
+  private void setProcess(@Nullable NodeProcess newProcess) {
+    process = newProcess;
+    refreshFieldHolders();
+  }
+
+  /** Must be called when the running node's {@link NodeProcess#getFieldHolders} is a new array. */
+  public void refreshFieldHolders() {
+    fieldHolders = process == null ? NO_FIELD_HOLDERS : process.getFieldHolders();
+  }
+
+  /** Returns the {@link NodeProcess#getFieldHolders} of the running node; empty without one. */
+  public @Nullable Object[] getFieldHolders() {
+    return fieldHolders;
+  }
+
   /** Ends the task. */
   public void exitTask() {
-    process = null;
+    setProcess(null);
     environment = null;
   }
 
@@ -147,7 +167,7 @@ public final class Sandbox {
   public void restoreRunState(Object state) {
     SavedState saved = (SavedState) state;
     environment = saved.environment;
-    process = saved.process;
+    setProcess(saved.process);
     runState = saved.runState;
     remainingBudget = saved.remainingBudget;
     extraIterations = saved.extraIterations;
@@ -317,7 +337,7 @@ public final class Sandbox {
   /** Suspends the task for a static initializer, which uses {@code initializerState}. */
   public void suspendTask(RunState initializerState) {
     environment = null;
-    process = null;
+    setProcess(null);
     runState = initializerState;
     runState.isOutsideRun = true;
   }

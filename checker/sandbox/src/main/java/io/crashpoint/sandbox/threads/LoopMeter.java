@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoopMeter {
   private static final int COST_PER_SLICE = 20_000;
-  private static final long MAX_DELAY_MICROS = 200_000;
 
   /** A loop that has polled for this long gets short slices: one iteration shows if it may end. */
   private static final long LASTING_WAIT_MICROS = 500_000;
@@ -40,8 +39,10 @@ final class LoopMeter {
   /** The same for one that may wait. Each of its calls can take far more than its two units. */
   private static final long MAX_DOUBTFUL_COST = 40_000_000;
 
-  /** A loop that was suspended for less cannot explain a stall. */
-  private static final long SLOW_LOOP_MICROS = 100_000;
+  /**
+   * The same in the library's points on locks, queues and atomic variables, which callees add to.
+   */
+  private static final long MAX_DOUBTFUL_POINT_COUNT = 2_000_000;
 
   private final boolean isThread;
   private @Nullable LoopTrial trial;
@@ -50,6 +51,7 @@ final class LoopMeter {
   private long sliceStartCost;
   private long computationEndCost;
   private long suspendedMicros;
+  private long pointCount;
 
   /**
    * Whether the thread has done, in this slice, anything that can observe another thread or time.
@@ -73,13 +75,18 @@ final class LoopMeter {
       return totalCost - sliceStartCost > TASK_COST_PER_SLICE;
     }
     if (isAdvancing) {
-      extendComputation(iterationCost < 0 || !hasPolled ? MAX_COMPUTATION_COST : MAX_DOUBTFUL_COST);
+      extendComputation(
+          iterationCost < 0 || !hasPolled ? MAX_COMPUTATION_COST : getDoubtfulLimit());
     } else if (iterationCost > 1 && sliceCost > COST_PER_SLICE && !hasPolled) {
       extendComputation(MAX_DOUBTFUL_COST); // It probably advances in one of its calls.
     } else if (isSliceExhausted() && BulkOperations.isInCallback()) {
       extendComputation(MAX_COMPUTATION_COST);
     }
     return isSliceExhausted();
+  }
+
+  private long getDoubtfulLimit() {
+    return pointCount < MAX_DOUBTFUL_POINT_COUNT ? MAX_DOUBTFUL_COST : 0;
   }
 
   private void addCost(long cost) {
@@ -98,10 +105,16 @@ final class LoopMeter {
     hasPolled = true;
   }
 
+  /** Notes a poll of the library. Unlike those of a dependency, their count is deterministic. */
+  void notePoint() {
+    hasPolled = true;
+    pointCount++;
+  }
+
   private boolean isSliceExhausted() {
     boolean isWaiting =
         hasPolled
-            && suspendedMicros > LASTING_WAIT_MICROS
+            && (suspendedMicros > LASTING_WAIT_MICROS || getDoubtfulLimit() == 0)
             && (trial == null || trial.getStatus() != LoopTrial.Status.RUNNING);
     return sliceCost > (isWaiting ? COST_PER_WAITING_SLICE : COST_PER_SLICE) && !mayContinue();
   }
@@ -137,7 +150,7 @@ final class LoopMeter {
     hasPolled = false;
     if (isThread
         && trial == null
-        && suspendedMicros > SLOW_LOOP_MICROS
+        && suspendedMicros > SlowLoops.SLOW_LOOP_MICROS
         && isSlowerThanProcessor(2)) {
       getSlowLoops().countSlowSlice();
       trial = getSlowLoops().startTrial(Sandbox.getCurrent()::createLoopTrial);
@@ -161,10 +174,11 @@ final class LoopMeter {
     computationEndCost = 0;
     hasPolled = false;
     suspendedMicros = 0;
+    pointCount = 0;
   }
 
   /** A busy loop ends at most an eighth of its duration late, and costs few slices. */
-  static long computeDelay(long busyMicros) {
-    return Math.min(MAX_DELAY_MICROS, 1 + busyMicros / 8);
+  private static long computeDelay(long busyMicros) {
+    return Math.min(SlowLoops.MAX_DELAY_MICROS, 1 + busyMicros / 8);
   }
 }

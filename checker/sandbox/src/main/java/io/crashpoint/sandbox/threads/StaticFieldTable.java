@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.threads;
 
+import io.crashpoint.sandbox.runtime.Sandbox;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Holds the static fields of one incarnation, and initializes each class on its first use. */
 final class StaticFieldTable {
   private final ThreadScheduler scheduler;
-  private final Map<Class<?>, Initialization> initializations = new HashMap<>();
+
+  /** The initializers that are running. There are few, so a search is faster than a map. */
+  private final List<Initialization> initializations = new ArrayList<>();
+
   private final Map<Class<?>, Throwable> failures = new HashMap<>();
   private @Nullable StaticFields[] initializedFields = new StaticFields[0];
 
@@ -24,13 +28,28 @@ final class StaticFieldTable {
     this.scheduler = scheduler;
   }
 
-  StaticFields getFields(int index, Class<?> type) {
+  /** Returns the instance of the class of {@code prototype}, whose number is {@code index}. */
+  StaticFields getFields(int index, StaticFields prototype) {
+    Class<?> type = prototype.getClass();
     StaticFields fields = index < initializedFields.length ? initializedFields[index] : null;
-    if (fields != null && fields.getClass() == type) {
+    if (fields != null && fields.getClass() != type) {
+      fields = collidingFields.get(type);
+    }
+    if (fields != null) {
       return fields;
     }
-    fields = collidingFields.get(type);
-    return fields == null ? initializeFields(index, type) : fields;
+    ScheduledThread thread = scheduler.getCurrentThread();
+    for (int depth = initializations.size() - 1; depth >= 0; depth--) {
+      Initialization running = initializations.get(depth);
+      if (running.fields.getClass() == type && running.thread.equals(thread)) {
+        return running.fields;
+      } else if (running.fields.getClass() == type) {
+        running.waiters.add(thread);
+        scheduler.blockThread(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
+        return getFields(index, prototype);
+      }
+    }
+    return initializeFields(index, prototype.createCopy(), thread);
   }
 
   @Nullable StaticFields[] getAllFields() {
@@ -38,10 +57,12 @@ final class StaticFieldTable {
   }
 
   boolean isInitializing(@Nullable ScheduledThread thread) {
-    return initializations.values().stream().anyMatch(running -> running.thread.equals(thread));
+    return !initializations.isEmpty()
+        && initializations.stream().anyMatch(running -> running.thread.equals(thread));
   }
 
-  private StaticFields initializeFields(int index, Class<?> type) {
+  private StaticFields initializeFields(int index, StaticFields fields, ScheduledThread thread) {
+    Class<?> type = fields.getClass();
     if (failures.containsKey(type)) {
       NoClassDefFoundError error =
           new NoClassDefFoundError(
@@ -49,21 +70,11 @@ final class StaticFieldTable {
       error.initCause(failures.get(type));
       throw error;
     }
-    ScheduledThread thread = scheduler.getCurrentThread();
-    Initialization running = initializations.get(type);
-    if (running != null && running.thread.equals(thread)) {
-      return running.fields;
-    } else if (running != null) {
-      running.waiters.add(thread);
-      scheduler.blockThread(WaitKind.MONITOR, ThreadScheduler.NO_TIMEOUT);
-      return getFields(index, type);
-    }
-    Initialization started =
-        new Initialization(StaticFields.createInstance(type), thread, new ArrayList<>());
-    initializations.put(type, started);
+    Initialization started = new Initialization(fields, thread, new ArrayList<>());
+    initializations.add(started);
     thread.nonPreemptibleDepth++;
     try {
-      started.fields.initialize();
+      fields.initialize();
     } catch (RuntimeException exception) {
       failures.put(type, exception);
       throw new ExceptionInInitializerError(exception);
@@ -72,17 +83,18 @@ final class StaticFieldTable {
       throw error;
     } finally {
       thread.nonPreemptibleDepth--;
-      initializations.remove(type);
+      initializations.remove(initializations.lastIndexOf(started));
       started.waiters.forEach(scheduler::wakeThread);
     }
     if (index >= initializedFields.length) {
       initializedFields = Arrays.copyOf(initializedFields, 2 * index + 1);
+      Sandbox.getCurrent().refreshFieldHolders();
     }
     if (initializedFields[index] == null) {
-      initializedFields[index] = started.fields;
+      initializedFields[index] = fields;
     } else {
-      collidingFields.put(type, started.fields);
+      collidingFields.put(type, fields);
     }
-    return started.fields;
+    return fields;
   }
 }

@@ -4,12 +4,12 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.TargetLoader;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Constructor;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The static fields of one class in one incarnation. The rewriter generates the subclasses. */
-public abstract class StaticFields {
+public abstract class StaticFields implements Cloneable {
   /** Turns the name of a class into that of its subclass of this one. */
   public static final String NAME_SUFFIX = "$$StaticFields";
 
@@ -33,28 +33,32 @@ public abstract class StaticFields {
         }
       };
 
-  private static final ClassValue<Constructor<?>> CONSTRUCTORS =
-      new ClassValue<>() {
-        @Override
-        protected Constructor<?> computeValue(Class<?> type) {
-          return type.getConstructors()[0];
-        }
-      };
-
   /** Runs the static initializer of the class. */
   protected abstract void initialize();
 
-  /** Returns the running node's instance of {@code type}, whose number is {@code index}. */
-  public static StaticFields getInstance(int index, Class<?> type) {
+  /**
+   * Returns the running node's instance of the class of {@code prototype}, whose number is {@code
+   * index}. The prototype is never initialized; a new instance is a copy of it.
+   */
+  public static StaticFields getInstance(int index, StaticFields prototype) {
+    @Nullable Object[] holders = Sandbox.getCurrent().getFieldHolders();
+    Object holder = index < holders.length ? holders[index] : null;
+    return holder != null && holder.getClass() == prototype.getClass()
+        ? (StaticFields) holder
+        : lookUpInstance(index, prototype);
+  }
+
+  private static StaticFields lookUpInstance(int index, StaticFields prototype) {
     Sandbox sandbox = Sandbox.getCurrent();
     if (sandbox.getProcess() instanceof ThreadScheduler scheduler) {
-      return scheduler.getStaticFields().getFields(index, type);
+      return scheduler.staticFields.getFields(index, prototype);
     }
+    Class<?> type = prototype.getClass();
     // Code outside a node gets fields that last as long as its run or shared initializer.
     Map<Class<?>, Object> instances = sandbox.getRunState().getSingletons();
     StaticFields fields = (StaticFields) instances.get(type);
     if (fields == null) {
-      fields = createInstance(type);
+      fields = prototype.createCopy();
       instances.put(type, fields);
       DiscardedWrites.initializeFields(fields);
     }
@@ -85,11 +89,11 @@ public abstract class StaticFields {
     return GETTERS.get(type).isPresent();
   }
 
-  static StaticFields createInstance(Class<?> type) {
+  StaticFields createCopy() {
     try {
-      return (StaticFields) CONSTRUCTORS.get(type).newInstance();
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot create " + type.getName(), exception);
+      return (StaticFields) clone();
+    } catch (CloneNotSupportedException exception) {
+      throw new LinkageError("cannot copy " + getClass().getName(), exception);
     }
   }
 

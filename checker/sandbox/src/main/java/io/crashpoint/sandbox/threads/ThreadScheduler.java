@@ -42,7 +42,7 @@ public final class ThreadScheduler implements NodeProcess {
   private final ArrayDeque<ScheduledThread> runnableThreads = new ArrayDeque<>();
   private final Set<ScheduledThread> liveThreads = new LinkedHashSet<>();
   private final Monitors monitors = new Monitors(this);
-  private final StaticFieldTable staticFields = new StaticFieldTable(this);
+  final StaticFieldTable staticFields = new StaticFieldTable(this);
   private final JdkGlobals globals = new JdkGlobals();
   final Deadlocks deadlocks;
   private final Runnable dispatchAction = this::dispatchOnSchedule;
@@ -50,7 +50,6 @@ public final class ThreadScheduler implements NodeProcess {
   private @Nullable PreemptionPolicy preemptionPolicy;
   private int threadCount;
   private int sliceCount;
-  private long busyMicros;
   private long pauseEndMicros;
   private long preemptionEndMicros;
   private boolean dispatchScheduled;
@@ -106,8 +105,9 @@ public final class ThreadScheduler implements NodeProcess {
     return globals;
   }
 
-  StaticFieldTable getStaticFields() {
-    return staticFields;
+  @Override
+  public @Nullable Object[] getFieldHolders() {
+    return staticFields.getAllFields();
   }
 
   @Override
@@ -174,6 +174,16 @@ public final class ThreadScheduler implements NodeProcess {
   private void enqueueBody(ScheduledThread thread, Runnable body) {
     thread.body = body;
     liveThreads.add(thread);
+    handOff(thread);
+  }
+
+  /** Makes {@code thread} runnable on behalf of the running thread, if there is one. */
+  private void handOff(ScheduledThread thread) {
+    if (current == null) {
+      thread.handoffs.resetChain();
+    } else {
+      thread.handoffs.continueChain(current.handoffs);
+    }
     runnableThreads.add(thread);
   }
 
@@ -188,8 +198,8 @@ public final class ThreadScheduler implements NodeProcess {
   public void offerSwitch(@Nullable Object object, String site, int pointHash) {
     PreemptionPolicy policy = preemptionPolicy;
     ScheduledThread thread = current;
-    if (object == null) {
-      notePoll();
+    if (object == null && thread != null) {
+      thread.loopMeter.notePoint();
     }
     if (policy == null || thread == null || thread.nonPreemptibleDepth > 0) {
       return;
@@ -227,9 +237,9 @@ public final class ThreadScheduler implements NodeProcess {
     thread.loopMeter.resetCosts();
     thread.countLockWait();
     if (timeoutNanos < NO_TIMEOUT) {
-      startWait(thread, kind, Math.max(MIN_TIMEOUT_MICROS, host.convertNanos(timeoutNanos)));
+      thread.startWait(kind, Math.max(MIN_TIMEOUT_MICROS, host.convertNanos(timeoutNanos)));
     } else {
-      startWait(thread, kind, -1);
+      thread.startWait(kind, -1);
       deadlocks.checkWait(thread);
     }
     suspendThread(thread);
@@ -241,41 +251,15 @@ public final class ThreadScheduler implements NodeProcess {
     if (delayMicros == 0) {
       runnableThreads.add(thread);
     } else {
-      startWait(thread, WaitKind.DELAY, delayMicros);
+      thread.startWait(WaitKind.DELAY, delayMicros);
     }
     suspendThread(thread);
   }
 
-  private void startWait(ScheduledThread thread, WaitKind kind, long timeoutMicros) {
-    thread.waitKind = kind;
-    thread.hasTimeout = timeoutMicros >= 0;
-    thread.waitCount++;
-    thread.waitStartMicros = host.getNowMicros();
-    thread.deadlineMicros = thread.waitStartMicros + timeoutMicros;
-    if (thread.hasTimeout) {
-      armTimer(thread);
-    }
-  }
-
-  /** Most waits end before their timeout, so a thread reuses a timer that fires early enough. */
-  private void armTimer(ScheduledThread thread) {
-    if (thread.timerMicros.isEmpty() || thread.deadlineMicros < thread.timerMicros.getFirst()) {
-      thread.timerMicros.addFirst(thread.deadlineMicros);
-      host.scheduleAt(thread.deadlineMicros, () -> fireTimer(thread));
-    }
-  }
-
-  private void fireTimer(ScheduledThread thread) {
-    thread.timerMicros.removeFirst();
-    if (thread.waitKind == null || !thread.hasTimeout) {
-      return;
-    } else if (host.getNowMicros() < thread.deadlineMicros) {
-      armTimer(thread);
-    } else {
-      thread.waitKind = null;
-      runnableThreads.add(thread);
-      dispatch();
-    }
+  /** Runs {@code thread}, whose wait has timed out. */
+  void resumeThread(ScheduledThread thread) {
+    runnableThreads.add(thread);
+    dispatch();
   }
 
   private void suspendThread(ScheduledThread thread) {
@@ -296,7 +280,7 @@ public final class ThreadScheduler implements NodeProcess {
   void wakeThread(ScheduledThread thread) {
     if (thread.waitKind != null) {
       thread.waitKind = null;
-      runnableThreads.add(thread);
+      handOff(thread);
       requestDispatch();
     }
   }
@@ -360,13 +344,8 @@ public final class ThreadScheduler implements NodeProcess {
     dispatching = true;
     host.runInNode(engine::runThreads);
     dispatching = false;
-    if (runnableThreads.isEmpty()) {
-      busyMicros = 0;
-    } else {
-      // Threads that keep waking each other are a busy loop too.
-      long delayMicros = LoopMeter.computeDelay(busyMicros);
-      busyMicros += delayMicros;
-      scheduleDispatch(host.getNowMicros() + delayMicros);
+    if (!runnableThreads.isEmpty()) {
+      scheduleDispatch(host.getNowMicros() + 1);
     }
   }
 
@@ -383,8 +362,12 @@ public final class ThreadScheduler implements NodeProcess {
     while (host.isAlive() && sliceCount++ < MAX_SLICES_PER_INSTANT && !runnableThreads.isEmpty()) {
       ScheduledThread next = runnableThreads.remove();
       long delayMicros = next.earliestMicros - host.getNowMicros();
+      if (next.handoffs.isDelayDue()) {
+        delayMicros =
+            Math.max(delayMicros, next.handoffs.takeDelay(sandbox.getRunState().getSlowLoops()));
+      }
       if (delayMicros > 0 && !next.stackRequested) {
-        startWait(next, WaitKind.DELAY, delayMicros);
+        next.startWait(WaitKind.DELAY, delayMicros);
       } else {
         current = next;
         host.beginSlice(next);
@@ -491,8 +474,8 @@ public final class ThreadScheduler implements NodeProcess {
 
   @Override
   public void noteProgress() {
-    busyMicros = 0;
     if (current != null) {
+      current.handoffs.resetChain();
       current.loopMeter.resetCosts();
     }
   }

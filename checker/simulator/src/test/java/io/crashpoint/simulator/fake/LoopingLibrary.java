@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -190,6 +191,57 @@ public final class LoopingLibrary {
     AtomicLong polls = new AtomicLong();
     while (!ready) {
       polls = pollUnderLock(lock, polls);
+    }
+  }
+
+  /** Like {@link #carryValueWhileWaiting}, but each iteration has 50 polls in its callees. */
+  public static void pollOftenWhileWaiting(Path directory) {
+    new Thread(
+            () -> {
+              LockSupport.parkNanos(1_000_000_000);
+              ready = true;
+            })
+        .start();
+    AtomicLong polls = new AtomicLong();
+    while (!ready) {
+      polls = pollRepeatedly(polls, 50);
+      if (polls.get() > 10_000_000) {
+        throw new IllegalStateException("excessive poll count");
+      }
+    }
+  }
+
+  private static AtomicLong pollRepeatedly(AtomicLong polls, int count) {
+    polls.incrementAndGet();
+    return count == 1 ? polls : pollRepeatedly(polls, count - 1);
+  }
+
+  /** Fails if the writes of one thread let a busy loop across other threads run at full speed. */
+  public static void writeWhileWorkersRestart(Path directory) throws IOException {
+    AtomicLong remainingCount = new AtomicLong(20_000);
+    startWorker(remainingCount, new CountDownLatch(1));
+    for (int count = 0; count < 100; count++) {
+      Files.write(directory.resolve("marker"), new byte[1]);
+      LockSupport.parkNanos(10_000_000);
+    }
+    if (remainingCount.getAndSet(0) <= 0) {
+      throw new IllegalStateException("excessive worker count");
+    }
+  }
+
+  /** At the speed of a busy loop, these workers would take longer than a progress check waits. */
+  public static void awaitManyWorkers(Path directory) throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    startWorker(new AtomicLong(150_000), finished);
+    finished.await();
+  }
+
+  /** Each worker starts its successor. */
+  private static void startWorker(AtomicLong remainingCount, CountDownLatch finished) {
+    if (remainingCount.decrementAndGet() > 0) {
+      new Thread(() -> startWorker(remainingCount, finished)).start();
+    } else {
+      finished.countDown();
     }
   }
 

@@ -87,7 +87,10 @@ class LongLoopTest {
     "simulated, advanceInSynchronizingCallee",
     "simulated, awaitMapValue",
     "simulated, awaitDeadline",
-    "simulated, carryValueWhileWaiting"
+    "simulated, carryValueWhileWaiting",
+    "simulated, pollOftenWhileWaiting",
+    "simulated, writeWhileWorkersRestart",
+    "simulated, awaitManyWorkers"
   })
   void loopThatEndsPasses(String mode, String program) {
     RunOutcome outcome = runProgram(mode, program, "");
