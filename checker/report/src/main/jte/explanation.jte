@@ -29,7 +29,7 @@
   </dl>
 
   <h2>What it needs</h2>
-  <p class="note">Each variant has a new seed@if(!factors.variedSettings().isEmpty()), and draws ${String.join(", ", factors.variedSettings())} to fail more often@endif.
+  <p class="note">Each variant has a new seed@if(!factors.variedSettings().isEmpty()), and <span title="${String.join(", ", factors.variedSettings())}">varies ${formatCount(factors.variedSettings().size(), "setting")}</span> to fail more often@endif.
     The finding has also occurred without all that shrinking removed.</p>
   <table class="rows" id="factors">
     <tr><th>result</th><th>factor</th><th class="number">fails with</th><th class="number">fails without</th></tr>
@@ -38,6 +38,12 @@
         <td class="number">${factors.with().formatCounts()}</td><td class="number">${row.without().formatCounts()}</td></tr>
     @endfor
   </table>
+  @for(java.util.Map.Entry<String, List<CodeLocation>> setting : explanation.selectedCode().entrySet())
+    @if(!setting.getValue().isEmpty())
+      <h3>Code that runs only with <code>${setting.getKey()}</code>, in order</h3>
+      <div class="frames selected-code">@for(CodeLocation location : setting.getValue())<div>${location.formatFrame()}</div>@endfor</div>
+    @endif
+  @endfor
 
   <h2>When it became inevitable</h2>
   <p id="inevitable">${explanation.curve().formatSummary()}</p>
@@ -56,9 +62,9 @@
         <td class="number">${entry.eventNumber()}</td><td class="number">${formatDecimal(entry.timeMicros() / 1000.0)}</td>
         <td><b>${entry.node() == NodeSet.NO_NODE ? "" : NodeSet.formatNode(entry.node())}</b></td>
         <td>@if(!row.reason().isEmpty())<span class="badge">${row.reason()}</span>@endif ${entry.text()}
-          @if(!entry.threadName().isEmpty())<span class="note">[${entry.threadName()}]</span>@endif
+          @if(!entry.threadName().isEmpty() && !entry.text().contains("[" + entry.threadName() + "]"))<span class="note">[${entry.threadName()}]</span>@endif
           @if(!entry.frames().isEmpty())
-            <details open="${isViolation || entry.kind() == TimelineEntry.Kind.PREEMPTION}"><summary class="frames">${String.join(" < ", entry.frames().stream().limit(3).map(line -> line.frame()).toList())}</summary>@template.frames(entry.frames())</details>
+            <details open="${isViolation || entry.kind() == TimelineEntry.Kind.PREEMPTION}"><summary class="frames">${String.join(" < ", entry.frames().stream().limit(entry.kind() == TimelineEntry.Kind.LOG ? 1 : 3).map(line -> line.frame()).toList())}</summary>@template.frames(entry.frames())</details>
           @endif</td>
         <td class="note">${entry.formatState()}</td>
       </tr>

@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.explain.Explainer;
 import io.crashpoint.campaign.finding.FindingFile;
@@ -50,29 +51,22 @@ final class ExplainCommand implements Callable<Integer> {
       names = "--output",
       paramLabel = "DIR",
       description =
-          "Receives the page, the timeline and the smallest run (default: explanation-ID).")
+          "Receives the page, the timeline and the smallest run (default: explanation-FINDING).")
   private @Nullable Path outputDirectory;
 
   @Override
   public Integer call() throws IOException {
     long endNanos = System.nanoTime() + Main.parseTimeLimit(timeLimit).toNanos();
-    if (Files.isDirectory(findingFile)) {
-      throw new ConfigException(findingFile + " is a directory; expected a finding file");
+    CampaignConfig config = ConfigReader.read(findingFile);
+    if (!config.isSingleScenario()) {
+      throw new ConfigException(findingFile + " holds a campaign; expected a finding or one scenario");
     }
-    FindingFile file = FindingFile.readSaved(findingFile).get(0);
-    if (!FindingId.isSignatureId(file.id())) {
-      throw new ConfigException(
-          findingFile
-              + ": finding.id is not the id of a signature; list the file under saved_findings of a campaign, and explain the finding that it reports");
-    }
-    Path directory =
-        Objects.requireNonNullElse(outputDirectory, Path.of("explanation-" + file.id()));
+    Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("explanation-" + String.valueOf(findingFile.getFileName()).replaceFirst("\\.[^.]*$", "")));
     Path smallestFile = directory.resolve(Explanation.FINDING_FILE_NAME);
     if (Files.exists(smallestFile) && Files.isSameFile(smallestFile, findingFile)) {
       throw new ConfigException(
           "--output: " + findingFile + " would be replaced; name another directory");
     }
-    CampaignConfig config = file.parseConfig();
     // The build stays open, because a run may outlast the time limit until the JVM exits.
     Build build = targetOptions.loadBuild(config);
     LibrarySettingTrial.checkValues(config, build.target());
@@ -80,7 +74,7 @@ final class ExplainCommand implements Callable<Integer> {
     Explanation explanation =
         Explainer.explainFinding(
             build,
-            file,
+            config,
             LocalCampaign.chooseThreadCount(config),
             Duration.ofNanos(endNanos - System.nanoTime()),
             specification.commandLine().getErr()::println);

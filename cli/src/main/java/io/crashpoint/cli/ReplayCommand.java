@@ -1,5 +1,6 @@
 package io.crashpoint.cli;
 
+import io.crashpoint.campaign.explain.StoppedRun;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.DiskExport;
@@ -113,6 +114,9 @@ final class ReplayCommand implements Callable<Integer> {
       description = "Writes each node's crashed data directory as real files.")
   private @Nullable Path diskDirectory;
 
+  @Option(names = "--until", paramLabel = "EVENT", description = "Stops at this event, counted from 1, and prints the threads' stacks. --disk-output then writes the disks of that moment.")
+  private @Nullable String untilEvent;
+
   @Option(
       names = "--bisect",
       description =
@@ -127,7 +131,7 @@ final class ReplayCommand implements Callable<Integer> {
   private int judgeBuild() {
     CampaignConfig finding;
     try {
-      if (Stream.of(configFile, traceDirectory, snapshotBytes, diskDirectory)
+      if (Stream.of(configFile, traceDirectory, snapshotBytes, diskDirectory, untilEvent)
               .anyMatch(Objects::nonNull)
           || printScenario
           || keepGoing
@@ -207,6 +211,9 @@ final class ReplayCommand implements Callable<Integer> {
         writeScenario(config, scenario);
         return StandardOutput.checkWrites(ExitStatus.PASS);
       }
+      if (untilEvent != null) {
+        return printStoppedRun(build, scenario, untilEvent);
+      }
       Evidence evidence = runScenario(build, scenario);
       FindingRerun.Recurrence recurrence =
           isFile && inconclusiveReason == null ? findRecurrence(build, config, evidence) : null;
@@ -244,6 +251,23 @@ final class ReplayCommand implements Callable<Integer> {
                   : formatText(build, evidence, outcome, command, later));
       return ExitStatus.convertVerdict(outcome.verdict());
     }
+  }
+
+  private int printStoppedRun(Build build, Scenario scenario, String eventText) throws IOException {
+    if (traceDirectory != null || keepGoing || log || json) {
+      throw new ConfigException("--until cannot be combined with --trace-output, --keep-going, --log or --json");
+    }
+    long eventNumber = Main.parseOption("--until", eventText, ValueType.createInteger(1, Long.MAX_VALUE));
+    StoppedRun run = WatchedTask.callWatched("the run of " + source, () -> StoppedRun.runUntil(build, scenario, eventNumber));
+    if (run.getEventCount() < eventNumber) {
+      throw new ConfigException("--until: the run has only " + Formats.formatCount(run.getEventCount(), "event"));
+    }
+    if (diskDirectory != null) {
+      DiskExport.writeImages(run.getImages(), diskDirectory, node -> "at event " + eventNumber).forEach(specification.commandLine().getErr()::println);
+    }
+    specification.commandLine().getOut().println(run.formatText());
+    // The run has no verdict.
+    return ExitStatus.UNDECIDED;
   }
 
   private void writeScenario(CampaignConfig config, Scenario scenario) {

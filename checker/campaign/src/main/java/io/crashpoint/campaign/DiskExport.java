@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -36,13 +37,6 @@ public final class DiskExport implements RunListener {
   /** Runs {@code scenario}, writes one subdirectory for each node, and returns a line for each. */
   public static List<String> exportDisks(Build build, Scenario scenario, Path outputDirectory)
       throws IOException {
-    Files.createDirectories(outputDirectory);
-    try (Stream<Path> entries = Files.list(outputDirectory)) {
-      if (entries.findAny().isPresent()) {
-        throw new ConfigException(
-            "--disk-output: the directory " + outputDirectory + " is not empty");
-      }
-    }
     DiskExport export = new DiskExport();
     WatchedTask.callWatched(
         "the run for --disk-output",
@@ -50,15 +44,25 @@ public final class DiskExport implements RunListener {
     Map<Integer, DiskImage> images = new TreeMap<>();
     export.liveDisks.forEach((node, disk) -> images.put(node, captureImage(disk)));
     images.putAll(export.crashImages);
+    return writeImages(images, outputDirectory, node -> export.crashImages.containsKey(node) ? "at its last restart" : "at the end of the run");
+  }
+
+  /** Writes {@code images} by node, and returns a line for each with the time that {@code describeTime} gives. */
+  public static List<String> writeImages(Map<Integer, DiskImage> images, Path outputDirectory, IntFunction<String> describeTime) throws IOException {
+    Files.createDirectories(outputDirectory);
+    try (Stream<Path> entries = Files.list(outputDirectory)) {
+      if (entries.findAny().isPresent()) {
+        throw new ConfigException(
+            "--disk-output: the directory " + outputDirectory + " is not empty");
+      }
+    }
     List<String> lines = new ArrayList<>();
     for (Map.Entry<Integer, DiskImage> entry : images.entrySet()) {
       Path directory = outputDirectory.resolve(NodeSet.formatNode(entry.getKey()));
       writeImage(entry.getValue(), directory);
       lines.add(
           directory
-              + (export.crashImages.containsKey(entry.getKey())
-                  ? ": at its last restart"
-                  : ": at the end of the run")
+              + ": " + describeTime.apply(entry.getKey())
               + (Files.exists(directory.resolve(DeclaredStore.FILE_NAME))
                   ? "; the library cannot open it, because its native store has no files in the simulation"
                   : ""));

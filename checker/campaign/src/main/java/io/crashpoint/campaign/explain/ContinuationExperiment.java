@@ -29,7 +29,7 @@ final class ContinuationExperiment {
   private static final int INITIAL_INTERVAL_COUNT = 8;
   private static final int MAX_POINT_COUNT = 40;
   private static final int MIN_RUN_COUNT = 5;
-  private static final int MAX_RUN_COUNT = 30;
+  private static final int MAX_RUN_COUNT = 60;
 
   private final LoadedTarget target;
   private final FailingRun run;
@@ -77,17 +77,16 @@ final class ContinuationExperiment {
     }
   }
 
+  /** Bisects each rise, once every point has some runs. */
   private void addPoints() {
+    if (Collections.min(startedCounts.values()) < MIN_RUN_COUNT) {
+      return;
+    }
     getCurve().listRises().stream()
-        .filter(
-            rise ->
-                Math.min(rise.from().rate().runCount(), rise.to().rate().runCount())
-                    >= MIN_RUN_COUNT)
+        .filter(rise -> startedCounts.subMap(rise.from().eventNumber(), rise.to().eventNumber()).size() == 1)
         .limit(Math.max(0, MAX_POINT_COUNT - startedCounts.size()))
-        .forEach(
-            rise ->
-                startedCounts.putIfAbsent(
-                    (rise.from().eventNumber() + rise.to().eventNumber()) / 2, 0));
+        .toList()
+        .forEach(rise -> startedCounts.putIfAbsent(rise.from().eventNumber() + rise.getWidth() / 2, 0));
   }
 
   private boolean runContinuation(long eventNumber, long salt) {

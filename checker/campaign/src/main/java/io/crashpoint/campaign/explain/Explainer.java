@@ -1,5 +1,10 @@
 package io.crashpoint.campaign.explain;
 
+import io.crashpoint.triage.probe.BoundedReplay;
+import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.location.SettingCoverage;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import io.crashpoint.campaign.finding.FindingFile;
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
@@ -49,18 +54,19 @@ public final class Explainer {
   private static final double SHRINKING_SHARE = 0.35;
   private static final double RECORDING_SHARE = 0.95;
   private static final double LEARNING_SHARE = 0.25;
-  private static final double FACTOR_SHARE = 0.7;
-  private static final double CONTINUATION_SHARE = 0.95;
+  private static final double FACTOR_SHARE = 0.6;
+  private static final double CONTINUATION_SHARE = 0.6;
+  private static final double FINAL_SHARE = 0.9;
   private static final double LOCATION_SHARE = 0.5;
 
   /** What the page shows of the smallest run itself. */
   private record Recording(Evidence evidence, List<TimelineEntry> timeline) {}
 
   private final Build build;
-  private final FindingFile file;
+  private final CampaignConfig file;
   private final TrialRunner runner;
 
-  private Explainer(Build build, FindingFile file, TrialRunner runner) {
+  private Explainer(Build build, CampaignConfig file, TrialRunner runner) {
     this.build = build;
     this.file = file;
     this.runner = runner;
@@ -74,7 +80,7 @@ public final class Explainer {
    */
   public static Explanation explainFinding(
       Build build,
-      FindingFile file,
+      CampaignConfig file,
       int threadCount,
       Duration timeLimit,
       Consumer<String> progress) {
@@ -94,7 +100,7 @@ public final class Explainer {
     FailingRun run = shrinker.getBest();
 
     String draft = run.createFinding("").formatFile(build.bundle().name(), build.id());
-    CampaignConfig config = ConfigReader.parse(file.id(), draft);
+    CampaignConfig config = ConfigReader.parse(Explanation.FINDING_FILE_NAME, draft);
     Finding finding =
         run.createFinding(build.createFactory(config).formatSeed(Schedule.createFresh(0, 0)));
     CompletableFuture<Recording> recordingTask =
@@ -117,15 +123,14 @@ public final class Explainer {
                     List.of(original.getScenario()),
                     Set.of(),
                     locationDeadline));
+    CompletableFuture<SortedMap<String, List<CodeLocation>>> coverageTask = runner.startTask(() -> SettingCoverage.findSelectedCode(build.target(), run.getScenario(), BoundedReplay.computeEventLimit(run.getSymptomEventCount()), locationDeadline));
     Recording recording =
         runner
             .waitForResult(recordingTask, RECORDING_SHARE, "recording the smallest run")
             .orElseThrow(
                 () ->
                     createFailure(
-                        "the smallest run of "
-                            + file.id()
-                            + " was not recorded; raise --time-limit"));
+                        "the smallest run was not recorded; raise --time-limit"));
 
     VariantDistribution distribution = new VariantDistribution(run, original.getScenario());
     runner.repeatTrials(
@@ -143,12 +148,15 @@ public final class Explainer {
         continuations::runTrial,
         continuations::formatStatus);
 
+    runner.repeatTrials(FINAL_SHARE, factors::isComplete, factors::runTrial, factors::formatStatus);
+
+    SortedMap<String, List<CodeLocation>> selectedCode = runner.waitForResult(coverageTask, FINAL_SHARE, "comparing coverage").orElseGet(TreeMap::new);
     List<CodeLocation> locations =
         runner
-            .waitForResult(locationTask, CONTINUATION_SHARE, "ranking suspects")
+            .waitForResult(locationTask, FINAL_SHARE, "ranking suspects")
             .orElse(List.of());
     List<ThreadStack> threads =
-        runner.waitForResult(threadTask, CONTINUATION_SHARE, "capturing threads").orElse(List.of());
+        runner.waitForResult(threadTask, FINAL_SHARE, "capturing threads").orElse(List.of());
     return new Explanation(
         run.getCause(),
         measureRun(original),
@@ -156,6 +164,7 @@ public final class Explainer {
         finding.formatFile(build.bundle().name(), build.id()),
         recording.evidence(),
         locations,
+ selectedCode,
         factors.getTable(),
         continuations.getCurve(),
         recording.timeline(),
@@ -165,19 +174,9 @@ public final class Explainer {
 
   /** Runs the file's own scenario, and then variants, since the file may be of another build. */
   private FailingRun reproduceFinding() {
-    CampaignConfig config = file.parseConfig();
-    Scenario recorded = build.createScenario(config);
-    FailingRun own =
-        runner
-            .waitForResult(
-                runner.startTask(
-                    () ->
-                        Optional.ofNullable(
-                            FailingRun.runScenario(build.target(), recorded, file.id()))),
-                REPRODUCTION_SHARE,
-                "replaying " + file.path())
-            .flatMap(run -> run)
-            .orElse(null);
+    // Neither a scenario file nor a finding of the first releases has the id of a signature.
+    String id = Optional.ofNullable(file.finding().get("id")).filter(FindingId::isSignatureId).orElse(null);
+    FailingRun own = runner.waitForResult(runner.startTask(() -> Optional.ofNullable(FailingRun.runScenario(build.target(), build.createScenario(file), id))), REPRODUCTION_SHARE, "replaying the file").flatMap(run -> run).orElse(null);
     AtomicReference<@Nullable FailingRun> found = new AtomicReference<>(own);
     AtomicLong startedCount = new AtomicLong();
     AtomicLong endedCount = new AtomicLong();
@@ -186,7 +185,7 @@ public final class Explainer {
         () -> found.get() != null,
         () -> {
           long number = startedCount.getAndIncrement();
-          Scenario variant = ScenarioVariants.drawScenario(build, config, number);
+          Scenario variant = ScenarioVariants.drawScenario(build, file, number);
           // The listed switches of another build may name no point of this one.
           Settings unfiltered =
               variant
@@ -197,7 +196,7 @@ public final class Explainer {
               FailingRun.runScenario(
                   build.target(),
                   number % 2 == 0 ? variant : variant.withSettings(unfiltered),
-                  file.id()));
+                  id));
           endedCount.incrementAndGet();
         },
         () ->
@@ -208,8 +207,8 @@ public final class Explainer {
         .orElseThrow(
             () ->
                 createFailure(
-                    "%s did not recur in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
-                        .formatted(file.id(), Formats.formatCount(endedCount.get(), "variant"))));
+                    "the finding did not recur in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
+                        .formatted( Formats.formatCount(endedCount.get(), "variant"))));
   }
 
   private Recording recordRun(Scenario scenario, RunOutcome expected) {

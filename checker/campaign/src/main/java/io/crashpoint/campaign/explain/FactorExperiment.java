@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.explain;
 
+import java.util.Collections;
 import io.crashpoint.report.explain.FactorTable;
 import io.crashpoint.report.explain.FailureRate;
 import io.crashpoint.scenario.step.RandomStream;
@@ -16,11 +17,11 @@ final class FactorExperiment {
   /** A factor has enough variants once this many would fail if it had no effect. */
   private static final int EXPECTED_FAILURE_COUNT = 40;
 
-  /** A factor that is not needed gets one variant for this many of another. */
-  private static final int NOT_NEEDED_WEIGHT = 5;
+  /** A decided factor gets one variant for this many of an undecided one. */
+  private static final int DECIDED_WEIGHT = 5;
 
   /** The variants with all factors take part in each test, so they are this many times as many. */
-  private static final int CONTROL_WEIGHT = 3;
+  private static final int CONTROL_WEIGHT = 2;
 
   /** The variants without {@code factor}; with null, those with all factors. */
   private static final class Sample {
@@ -52,8 +53,7 @@ final class FactorExperiment {
         && samples.stream()
             .allMatch(
                 sample ->
-                    countWeightedRuns(sample, sample.rate.runCount()) * control.rate.getShare()
-                        >= EXPECTED_FAILURE_COUNT);
+                    sample.rate.runCount() * control.rate.getShare() >= EXPECTED_FAILURE_COUNT);
   }
 
   void runTrial() {
@@ -71,15 +71,14 @@ final class FactorExperiment {
   }
 
   private Sample selectSample() {
-    ToLongFunction<Sample> weigh = sample -> countWeightedRuns(sample, sample.startedCount);
-    return samples.stream()
-        .min(Comparator.comparingLong(weigh))
-        .filter(sample -> CONTROL_WEIGHT * weigh.applyAsLong(sample) < control.startedCount)
-        .orElse(control);
+    long maxRunCount = samples.stream().mapToLong(sample -> sample.startedCount).max().orElse(0);
+    return control.startedCount <= CONTROL_WEIGHT * maxRunCount || samples.isEmpty()
+        ? control
+        : Collections.min(samples, Comparator.comparingLong(sample -> countWeightedRuns(sample, sample.startedCount)));
   }
 
-  private static long countWeightedRuns(Sample sample, long runCount) {
-    return sample.rate.failureCount() > 0 ? NOT_NEEDED_WEIGHT * runCount : runCount;
+  private long countWeightedRuns(Sample sample, long runCount) {
+    return control.rate.decideNecessity(sample.rate) == FailureRate.Necessity.UNDECIDED ? runCount : DECIDED_WEIGHT * runCount;
   }
 
   synchronized FactorTable getTable() {

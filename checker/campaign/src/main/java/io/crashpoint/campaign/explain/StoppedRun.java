@@ -69,9 +69,14 @@ public final class StoppedRun implements RunListener {
     return eventCount;
   }
 
-  /** Describes the last event. */
-  public String getDescription() {
-    return description;
+  /** Describes the last event, and each thread. */
+  public String formatText() {
+    List<String> lines = new ArrayList<>(List.of("stopped at event " + lastEventNumber + ": " + description));
+    for (ThreadStack thread : threads) {
+      lines.add("\n" + thread.formatTitle());
+      thread.frames().forEach(line -> lines.add("    at " + line.frame()));
+    }
+    return Formats.replaceControlCharacters(String.join("\n", lines));
   }
 
   /** Returns what each node has written, whether it is synced or not. */

@@ -1,5 +1,8 @@
 package io.crashpoint.campaign.explain;
 
+import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.sandbox.threads.SimulationThreads;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.report.explain.FailureRate;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Setting;
@@ -26,13 +29,15 @@ final class VariantDistribution {
   /** Below this failure rate, the scenario's own settings do not suffice. */
   private static final double SUFFICIENT_SHARE = 0.25;
 
+  private static final String REPETITION_KEY = "repetitions of the steps";
   private static final int OWN_SETTINGS_RUN_COUNT = 16;
   private static final int MAX_FAILURE_COUNT = 60;
 
   /** One value of a setting, and the trials that had it. */
   private static final class Choice {
     final UnaryOperator<Scenario> change;
-    FailureRate rate = FailureRate.EMPTY;
+    int failureCount;
+    double cpuNanos;
 
     Choice(UnaryOperator<Scenario> change) {
       this.change = change;
@@ -44,6 +49,7 @@ final class VariantDistribution {
   private final RandomStream random = new RandomStream(0, "variant-distribution", 0);
   private FailureRate ownRate = FailureRate.EMPTY;
   private FailureRate variedRate = FailureRate.EMPTY;
+  private double variedCpuNanos;
   private boolean isFixed;
 
   /** Shrinking has made {@code run} from {@code original}, perhaps at a lower failure rate. */
@@ -71,6 +77,11 @@ final class VariantDistribution {
                 addChoice("library." + name, variant -> variant.withLibrarySetting(name, value));
               }
             });
+    // Each repetition is another chance, without the cost of starting and settling a cluster.
+    if (scenario.steps().stream().noneMatch(Step.Restore.class::isInstance)) {
+      addChoice(REPETITION_KEY, variant -> repeatSteps(variant, 3));
+      addChoice(REPETITION_KEY, variant -> repeatSteps(variant, 8));
+    }
     if (!run.getSwitches().isEmpty()) {
       addChoices(EnvironmentSettings.PREEMPTION, "random", "pct", "starve");
       // With another seed, a race is at another execution of the same method.
@@ -79,6 +90,17 @@ final class VariantDistribution {
       run.getSwitches().forEach(each -> ids.add(each.methodId()));
       addChoices(EnvironmentSettings.KEPT_SWITCHES, new SwitchFilter(ids).toString());
     }
+  }
+
+  private static Scenario repeatSteps(Scenario scenario, int count) {
+    List<Step> body = scenario.steps().subList(0, scenario.steps().size() - 1);
+    List<Step> steps = new ArrayList<>(body);
+    for (int index = 1; index < count; index++) {
+      steps.add(new Step.Heal(Nodes.ALL));
+      steps.addAll(body);
+    }
+    steps.add(new Step.Settle());
+    return new Scenario(scenario.seed(), scenario.settings(), scenario.library(), steps, scenario.script(), scenario.faults(), scenario.masks());
   }
 
   private <T> void addChoices(Setting<T> setting, String... texts) {
@@ -112,17 +134,28 @@ final class VariantDistribution {
       choices = ownRate.runCount() < OWN_SETTINGS_RUN_COUNT ? List.of() : drawChoices();
       seed = random.nextLong();
     }
-    recordResult(choices, run.runVariant(seed, combineChoices(choices), null));
+    long startNanos = SimulationThreads.getCpuNanos();
+    boolean failed = false;
+    try {
+      failed = run.runVariant(seed, combineChoices(choices), null);
+    } finally {
+      // A choice that ends in an error must not stay untried.
+      recordResult(choices, failed, SimulationThreads.getCpuNanos() - startNanos);
+    }
   }
 
-  private synchronized void recordResult(List<Choice> choices, boolean failed) {
+  private synchronized void recordResult(List<Choice> choices, boolean failed, long cpuNanos) {
     if (isFixed) {
       return;
     } else if (choices.isEmpty()) {
       ownRate = ownRate.addRun(failed);
     } else {
       variedRate = variedRate.addRun(failed);
-      choices.forEach(choice -> choice.rate = choice.rate.addRun(failed));
+      variedCpuNanos += cpuNanos;
+      for (Choice choice : choices) {
+        choice.failureCount += failed ? 1 : 0;
+        choice.cpuNanos += cpuNanos;
+      }
     }
   }
 
@@ -152,21 +185,19 @@ final class VariantDistribution {
   private List<Choice> drawChoices() {
     List<Choice> drawn = new ArrayList<>();
     for (List<Choice> choices : choicesByKey.values()) {
-      List<Double> shares = choices.stream().map(this::drawShare).toList();
-      drawn.add(choices.get(shares.indexOf(Collections.max(shares))));
+      List<Double> frequencies = choices.stream().map(this::drawFrequency).toList();
+      drawn.add(choices.get(frequencies.indexOf(Collections.max(frequencies))));
     }
     return drawn;
   }
 
-  /** Draws from a gamma posterior, whose prior is one failure at the mean rate of all choices. */
-  private double drawShare(Choice choice) {
+  /** Draws failures per CPU time from a gamma posterior, whose prior is the mean of all choices. */
+  private double drawFrequency(Choice choice) {
     double sum = 0;
-    for (int index = 0; index <= choice.rate.failureCount(); index++) {
+    for (int index = 0; index <= choice.failureCount; index++) {
       sum -= Math.log(1 - random.nextDouble());
     }
-    return sum
-        / (choice.rate.runCount()
-            + (1.0 + variedRate.runCount()) / (1 + variedRate.failureCount()));
+    return sum / (choice.cpuNanos + (1 + variedCpuNanos) / (1 + variedRate.failureCount()));
   }
 
   private static UnaryOperator<Scenario> combineChoices(List<Choice> choices) {

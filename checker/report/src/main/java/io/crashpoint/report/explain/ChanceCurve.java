@@ -1,31 +1,58 @@
 package io.crashpoint.report.explain;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The chance of a run's violation if it continues with new random draws after an event. */
 public record ChanceCurve(List<Point> points) {
-  /** A smaller rise between two neighbouring points decides nothing. */
-  public static final double MIN_RISE = 0.3;
+  private static final double MIN_RISE = 0.25;
+
+  /** A rise must exceed this many standard errors. */
+  private static final double MIN_SIGNIFICANCE = 2.2;
 
   /** The continuations after event {@code eventNumber}. The list is in ascending order of it. */
   public record Point(long eventNumber, FailureRate rate) {}
 
-  /** Two neighbouring points. */
+  /** Two points, of which {@code to} is later. */
   public record Rise(Point from, Point to) {
-    public double getHeight() {
+    double getHeight() {
       return to.rate().getShare() - from.rate().getShare();
+    }
+
+    public long getWidth() {
+      return to.eventNumber() - from.eventNumber();
+    }
+
+    private boolean isSignificant() {
+      FailureRate first = from.rate();
+      FailureRate second = to.rate();
+      double share = (double) (first.failureCount() + second.failureCount()) / (first.runCount() + second.runCount());
+      double standardError = Math.sqrt(share * (1 - share) * (1.0 / first.runCount() + 1.0 / second.runCount()));
+      return getHeight() >= Math.max(MIN_RISE, MIN_SIGNIFICANCE * standardError);
+    }
+
+    private boolean overlapsRise(Rise other) {
+      return from.eventNumber() < other.to.eventNumber() && other.from.eventNumber() < to.eventNumber();
     }
   }
 
-  /** Returns the rises of at least {@link #MIN_RISE}, the highest first. */
+  /** Returns the narrowest significant rises that do not overlap, the highest first. */
   public List<Rise> listRises() {
-    return IntStream.range(1, points.size())
-        .mapToObj(index -> new Rise(points.get(index - 1), points.get(index)))
-        .filter(rise -> rise.getHeight() >= MIN_RISE)
-        .sorted(Comparator.comparingDouble(rise -> -rise.getHeight()))
-        .toList();
+    List<Rise> rises = new ArrayList<>();
+    IntStream.range(0, points.size())
+        .boxed()
+        .flatMap(end -> points.stream().limit(end).map(from -> new Rise(from, points.get(end))))
+        .filter(Rise::isSignificant)
+        .sorted(Comparator.comparingLong(Rise::getWidth))
+        .forEachOrdered(rise -> {
+          if (rises.stream().noneMatch(rise::overlapsRise)) {
+            rises.add(rise);
+          }
+        });
+    rises.sort(Comparator.comparingDouble(rise -> -rise.getHeight()));
+    return rises;
   }
 
   /** Says from where on every continuation failed, and where the chance rose most. */

@@ -1,5 +1,6 @@
 package io.crashpoint.report.explain;
 
+import java.util.SortedMap;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.scenario.setting.ValueType;
@@ -14,6 +15,7 @@ import java.util.List;
  * @param evidence that of the smallest run, as are the curve, the timeline and the threads
  * @param fileText the finding file of that run
  * @param suspectedLocations the most likely first; empty if they were not ranked in time
+ * @param selectedCode by a library setting, the code that runs only with it
  * @param threads their stacks at the violation
  * @param problems the errors of trials, which count in no rate
  */
@@ -24,6 +26,7 @@ public record Explanation(
     String fileText,
     Evidence evidence,
     List<CodeLocation> suspectedLocations,
+    SortedMap<String, List<CodeLocation>> selectedCode,
     FactorTable factors,
     ChanceCurve curve,
     List<TimelineEntry> timeline,

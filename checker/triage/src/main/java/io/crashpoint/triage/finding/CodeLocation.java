@@ -1,5 +1,7 @@
 package io.crashpoint.triage.finding;
 
+import io.crashpoint.sandbox.coverage.CoverageSite;
+import io.crashpoint.sandbox.LibraryCode;
 import org.jspecify.annotations.Nullable;
 
 /** A line of the library; {@code line} is negative if the class has no line numbers. */
@@ -11,6 +13,11 @@ public record CodeLocation(String className, String method, @Nullable String fil
         frame.getMethodName().replaceFirst("^lambda\\$(.*)\\$[0-9]+$", "$1"),
         frame.getFileName(),
         frame.getLineNumber());
+  }
+
+  public static CodeLocation convertSite(CoverageSite site) {
+    String fileName = LibraryCode.getTopLevelName(site.className().replace('.', '/')) + ".java";
+    return convertFrame(new StackTraceElement(site.className(), site.methodName(), fileName, site.line()));
   }
 
   /** Returns "Class.method", without the numbers that a compiler gives to anonymous classes. */

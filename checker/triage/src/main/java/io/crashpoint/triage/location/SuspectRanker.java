@@ -291,10 +291,7 @@ public final class SuspectRanker {
   }
 
   private CodeLocation getLocation(int outcomeIndex) {
-    CoverageSite site = coverage.getSite(spectra.getOutcomes().getSiteIndex(outcomeIndex));
-    String fileName = LibraryCode.getTopLevelName(site.className().replace('.', '/')) + ".java";
-    return CodeLocation.convertFrame(
-        new StackTraceElement(site.className(), site.methodName(), fileName, site.line()));
+    return CodeLocation.convertSite(coverage.getSite(spectra.getOutcomes().getSiteIndex(outcomeIndex)));
   }
 
   /** Returns fresh scenarios of the finding's profile, with snapshots no larger than its own. */

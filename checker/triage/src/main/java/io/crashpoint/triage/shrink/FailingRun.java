@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** A run that shows a finding, from which any number of threads may derive other runs. */
 public final class FailingRun {
   /** A variant is abandoned at this multiple of the events of this run. */
-  private static final double MAX_VARIANT_EVENT_FACTOR = 4;
+  private static final double MAX_VARIANT_EVENT_FACTOR = 16;
 
   private static final double MAX_EDIT_EVENT_FACTOR = 1.5;
 
@@ -56,21 +56,21 @@ public final class FailingRun {
     this.verification = verification;
   }
 
-  /** Runs {@code scenario}, and returns null unless it shows the finding {@code findingId}. */
+  /** Runs {@code scenario}, and returns null unless it shows the finding {@code findingId}, or with null any finding. */
   public static @Nullable FailingRun runScenario(
-      LoadedTarget target, Scenario scenario, String findingId) {
+      LoadedTarget target, Scenario scenario, @Nullable String findingId) {
     RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
-    Cause cause = Attributor.findCause(target, scenario, outcome, findingId).orElse(null);
+    Cause cause = outcome.violation() == null ? null : Attributor.findCauses(target, scenario, outcome).stream().filter(each -> findingId == null || each.id().equals(findingId)).findFirst().orElse(null);
     if (cause == null) {
       return null;
     }
     // Edits can remove the faults and masks of a schedule, but not those of a profile.
     Scenario bare = scenario.withSeedAndFaults(scenario.seed(), List.of()).withMasks(List.of());
     String text =
-        ScenarioWriter.formatScenario("unused", bare, new TreeMap<>(Map.of("id", findingId)));
+        ScenarioWriter.formatScenario("unused", bare, new TreeMap<>(Map.of("id", cause.id())));
     ScenarioFactory factory =
         new ScenarioFactory(
-            ConfigReader.parse(findingId, text),
+            ConfigReader.parse(cause.id(), text),
             target.getTarget(),
             target.getEarlierTargets(),
             "");
