@@ -31,13 +31,13 @@
   <h2>What it needs</h2>
   <p class="note">Each variant has a new seed@if(!factors.variedSettings().isEmpty()), and <span title="${String.join(", ", factors.variedSettings())}">varies ${formatCount(factors.variedSettings().size(), "setting")}</span> to fail more often@endif.
     The finding has also occurred without all that shrinking removed.</p>
-  <table class="rows" id="factors">
+  <div class="scroll"><table class="rows" id="factors">
     <tr><th>result</th><th>factor</th><th class="number">fails with</th><th class="number">fails without</th></tr>
     @for(FactorTable.Row row : factors.rows())
       <tr><td><span class="badge ${formatName(row.necessity())}">${formatName(row.necessity())}</span></td><td><code>${row.description()}</code></td>
         <td class="number">${factors.with().formatCounts()}</td><td class="number">${row.without().formatCounts()}</td></tr>
     @endfor
-  </table>
+  </table></div>
   @for(java.util.Map.Entry<String, List<CodeLocation>> setting : explanation.selectedCode().entrySet())
     @if(!setting.getValue().isEmpty())
       <h3>Code that runs only with <code>${setting.getKey()}</code>, in order</h3>
@@ -53,7 +53,7 @@
   <h2>What led to it</h2>
   <p class="note">An excerpt of <a href="${Explanation.TIMELINE_FILE_NAME}">${Explanation.TIMELINE_FILE_NAME}</a>, which ui.perfetto.dev opens.
     <code>crashpoint replay ${Explanation.FINDING_FILE_NAME} --until EVENT</code> shows the threads and disks at an event.</p>
-  <table class="rows" id="excerpt">
+  <div class="scroll"><table class="rows" id="excerpt">
     <tr><th class="number">event</th><th class="number">ms</th><th>node</th><th></th><th>state afterwards</th></tr>
     @for(TimelineExcerpt.Row row : TimelineExcerpt.selectRows(explanation.timeline(), explanation.curve()))
       !{TimelineEntry entry = row.entry();}
@@ -69,7 +69,7 @@
         <td class="note">${entry.formatState()}</td>
       </tr>
     @endfor
-  </table>
+  </table></div>
 
   !{List<ThreadStack> threads = explanation.threads().stream().filter(thread -> !thread.frames().isEmpty()).toList();}
   @if(!threads.isEmpty())

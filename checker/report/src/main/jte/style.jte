@@ -133,7 +133,7 @@ g:hover line { stroke-width: 2.5; stroke-opacity: 1; }
 .label { text-anchor: middle; stroke: var(--card); stroke-width: 4; paint-order: stroke; stroke-linejoin: round; }
 .sign { fill: var(--card); font-size: 13px; text-anchor: middle; }
 #chance circle { fill: var(--blue); }
-#excerpt { font-size: 13px; }
+#excerpt { min-width: 760px; font-size: 13px; }
 #excerpt td:last-child { width: 200px; font-size: 11px; }
 #excerpt summary { padding-left: 0; }
 #excerpt .entry-step { background: var(--page); font-weight: 600; }

@@ -1,9 +1,7 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.campaign.LibrarySettingTrial;
 import io.crashpoint.campaign.explain.Explainer;
-import io.crashpoint.campaign.finding.FindingFile;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.launcher.StandardOutput;
@@ -12,7 +10,7 @@ import io.crashpoint.report.explain.TraceEventWriter;
 import io.crashpoint.report.html.HtmlReport;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.scenario.config.ConfigReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,9 +57,15 @@ final class ExplainCommand implements Callable<Integer> {
     long endNanos = System.nanoTime() + Main.parseTimeLimit(timeLimit).toNanos();
     CampaignConfig config = ConfigReader.read(findingFile);
     if (!config.isSingleScenario()) {
-      throw new ConfigException(findingFile + " holds a campaign; expected a finding or one scenario");
+      throw new ConfigException(
+          findingFile + " holds a campaign; expected a finding or one scenario");
     }
-    Path directory = Objects.requireNonNullElse(outputDirectory, Path.of("explanation-" + String.valueOf(findingFile.getFileName()).replaceFirst("\\.[^.]*$", "")));
+    Path directory =
+        Objects.requireNonNullElse(
+            outputDirectory,
+            Path.of(
+                "explanation-"
+                    + String.valueOf(findingFile.getFileName()).replaceFirst("\\.[^.]*$", "")));
     Path smallestFile = directory.resolve(Explanation.FINDING_FILE_NAME);
     if (Files.exists(smallestFile) && Files.isSameFile(smallestFile, findingFile)) {
       throw new ConfigException(

@@ -1,10 +1,10 @@
 package io.crashpoint.cli;
 
-import io.crashpoint.campaign.explain.StoppedRun;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.DiskExport;
 import io.crashpoint.campaign.LibrarySettingTrial;
+import io.crashpoint.campaign.explain.StoppedRun;
 import io.crashpoint.campaign.finding.BisectCheck;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RecordingCheck;
@@ -114,7 +114,11 @@ final class ReplayCommand implements Callable<Integer> {
       description = "Writes each node's crashed data directory as real files.")
   private @Nullable Path diskDirectory;
 
-  @Option(names = "--until", paramLabel = "EVENT", description = "Stops at this event, counted from 1, and prints the threads' stacks. --disk-output then writes the disks of that moment.")
+  @Option(
+      names = "--until",
+      paramLabel = "EVENT",
+      description =
+          "Stops at this event, counted from 1, and prints the threads' stacks. --disk-output then writes the disks of that moment.")
   private @Nullable String untilEvent;
 
   @Option(
@@ -255,15 +259,21 @@ final class ReplayCommand implements Callable<Integer> {
 
   private int printStoppedRun(Build build, Scenario scenario, String eventText) throws IOException {
     if (traceDirectory != null || keepGoing || log || json) {
-      throw new ConfigException("--until cannot be combined with --trace-output, --keep-going, --log or --json");
+      throw new ConfigException(
+          "--until cannot be combined with --trace-output, --keep-going, --log or --json");
     }
-    long eventNumber = Main.parseOption("--until", eventText, ValueType.createInteger(1, Long.MAX_VALUE));
-    StoppedRun run = WatchedTask.callWatched("the run of " + source, () -> StoppedRun.runUntil(build, scenario, eventNumber));
+    long eventNumber =
+        Main.parseOption("--until", eventText, ValueType.createInteger(1, Long.MAX_VALUE));
+    StoppedRun run =
+        WatchedTask.callWatched(
+            "the run of " + source, () -> StoppedRun.runUntil(build, scenario, eventNumber));
     if (run.getEventCount() < eventNumber) {
-      throw new ConfigException("--until: the run has only " + Formats.formatCount(run.getEventCount(), "event"));
+      throw new ConfigException(
+          "--until: the run has only " + Formats.formatCount(run.getEventCount(), "event"));
     }
     if (diskDirectory != null) {
-      DiskExport.writeImages(run.getImages(), diskDirectory, node -> "at event " + eventNumber).forEach(specification.commandLine().getErr()::println);
+      DiskExport.writeImages(run.getImages(), diskDirectory, node -> "at event " + eventNumber)
+          .forEach(specification.commandLine().getErr()::println);
     }
     specification.commandLine().getOut().println(run.formatText());
     // The run has no verdict.

@@ -44,11 +44,20 @@ public final class DiskExport implements RunListener {
     Map<Integer, DiskImage> images = new TreeMap<>();
     export.liveDisks.forEach((node, disk) -> images.put(node, captureImage(disk)));
     images.putAll(export.crashImages);
-    return writeImages(images, outputDirectory, node -> export.crashImages.containsKey(node) ? "at its last restart" : "at the end of the run");
+    return writeImages(
+        images,
+        outputDirectory,
+        node ->
+            export.crashImages.containsKey(node) ? "at its last restart" : "at the end of the run");
   }
 
-  /** Writes {@code images} by node, and returns a line for each with the time that {@code describeTime} gives. */
-  public static List<String> writeImages(Map<Integer, DiskImage> images, Path outputDirectory, IntFunction<String> describeTime) throws IOException {
+  /**
+   * Writes {@code images} by node, and returns a line for each with the time that {@code
+   * describeTime} gives.
+   */
+  public static List<String> writeImages(
+      Map<Integer, DiskImage> images, Path outputDirectory, IntFunction<String> describeTime)
+      throws IOException {
     Files.createDirectories(outputDirectory);
     try (Stream<Path> entries = Files.list(outputDirectory)) {
       if (entries.findAny().isPresent()) {
@@ -62,7 +71,8 @@ public final class DiskExport implements RunListener {
       writeImage(entry.getValue(), directory);
       lines.add(
           directory
-              + ": " + describeTime.apply(entry.getKey())
+              + ": "
+              + describeTime.apply(entry.getKey())
               + (Files.exists(directory.resolve(DeclaredStore.FILE_NAME))
                   ? "; the library cannot open it, because its native store has no files in the simulation"
                   : ""));

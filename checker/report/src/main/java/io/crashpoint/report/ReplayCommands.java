@@ -41,8 +41,8 @@ public record ReplayCommands(
 
   /** Returns the command that explains the finding file of {@code replayCommand}. */
   public static String formatExplainCommand(String replayCommand) {
-    // The subcommand is the first argument that is not quoted as a whole, after the program.
-    return replayCommand.replaceFirst("^((?:[^']|'[^']*')*?) replay ", "$1 explain ");
+    // The environment and the program may contain the word too, within quotes.
+    return replayCommand.replaceFirst("^((?:\\\\'|[^'\\\\]|'[^']*')*?) replay ", "$1 explain ");
   }
 
   private String formatCommand(String... arguments) {

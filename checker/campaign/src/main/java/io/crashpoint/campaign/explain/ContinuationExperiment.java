@@ -83,10 +83,14 @@ final class ContinuationExperiment {
       return;
     }
     getCurve().listRises().stream()
-        .filter(rise -> startedCounts.subMap(rise.from().eventNumber(), rise.to().eventNumber()).size() == 1)
+        .filter(
+            rise ->
+                startedCounts.subMap(rise.from().eventNumber(), rise.to().eventNumber()).size()
+                    == 1)
         .limit(Math.max(0, MAX_POINT_COUNT - startedCounts.size()))
         .toList()
-        .forEach(rise -> startedCounts.putIfAbsent(rise.from().eventNumber() + rise.getWidth() / 2, 0));
+        .forEach(
+            rise -> startedCounts.putIfAbsent(rise.from().eventNumber() + rise.getWidth() / 2, 0));
   }
 
   private boolean runContinuation(long eventNumber, long salt) {

@@ -1,11 +1,5 @@
 package io.crashpoint.campaign.explain;
 
-import io.crashpoint.triage.probe.BoundedReplay;
-import io.crashpoint.triage.finding.FindingId;
-import io.crashpoint.triage.location.SettingCoverage;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import io.crashpoint.campaign.finding.FindingFile;
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.Formats;
@@ -26,8 +20,11 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
+import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.finding.ReplayMismatchException;
+import io.crashpoint.triage.location.SettingCoverage;
 import io.crashpoint.triage.location.SuspectRanker;
+import io.crashpoint.triage.probe.BoundedReplay;
 import io.crashpoint.triage.shrink.FailingRun;
 import io.crashpoint.triage.shrink.RandomShrinker;
 import java.nio.file.Path;
@@ -35,6 +32,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -123,14 +122,19 @@ public final class Explainer {
                     List.of(original.getScenario()),
                     Set.of(),
                     locationDeadline));
-    CompletableFuture<SortedMap<String, List<CodeLocation>>> coverageTask = runner.startTask(() -> SettingCoverage.findSelectedCode(build.target(), run.getScenario(), BoundedReplay.computeEventLimit(run.getSymptomEventCount()), locationDeadline));
+    CompletableFuture<SortedMap<String, List<CodeLocation>>> coverageTask =
+        runner.startTask(
+            () ->
+                SettingCoverage.findSelectedCode(
+                    build.target(),
+                    run.getScenario(),
+                    BoundedReplay.computeEventLimit(run.getSymptomEventCount()),
+                    locationDeadline));
     Recording recording =
         runner
             .waitForResult(recordingTask, RECORDING_SHARE, "recording the smallest run")
             .orElseThrow(
-                () ->
-                    createFailure(
-                        "the smallest run was not recorded; raise --time-limit"));
+                () -> createFailure("the smallest run was not recorded; raise --time-limit"));
 
     VariantDistribution distribution = new VariantDistribution(run, original.getScenario());
     runner.repeatTrials(
@@ -150,11 +154,12 @@ public final class Explainer {
 
     runner.repeatTrials(FINAL_SHARE, factors::isComplete, factors::runTrial, factors::formatStatus);
 
-    SortedMap<String, List<CodeLocation>> selectedCode = runner.waitForResult(coverageTask, FINAL_SHARE, "comparing coverage").orElseGet(TreeMap::new);
-    List<CodeLocation> locations =
+    SortedMap<String, List<CodeLocation>> selectedCode =
         runner
-            .waitForResult(locationTask, FINAL_SHARE, "ranking suspects")
-            .orElse(List.of());
+            .waitForResult(coverageTask, FINAL_SHARE, "comparing coverage")
+            .orElseGet(TreeMap::new);
+    List<CodeLocation> locations =
+        runner.waitForResult(locationTask, FINAL_SHARE, "ranking suspects").orElse(List.of());
     List<ThreadStack> threads =
         runner.waitForResult(threadTask, FINAL_SHARE, "capturing threads").orElse(List.of());
     return new Explanation(
@@ -164,7 +169,7 @@ public final class Explainer {
         finding.formatFile(build.bundle().name(), build.id()),
         recording.evidence(),
         locations,
- selectedCode,
+        selectedCode,
         factors.getTable(),
         continuations.getCurve(),
         recording.timeline(),
@@ -175,8 +180,20 @@ public final class Explainer {
   /** Runs the file's own scenario, and then variants, since the file may be of another build. */
   private FailingRun reproduceFinding() {
     // Neither a scenario file nor a finding of the first releases has the id of a signature.
-    String id = Optional.ofNullable(file.finding().get("id")).filter(FindingId::isSignatureId).orElse(null);
-    FailingRun own = runner.waitForResult(runner.startTask(() -> Optional.ofNullable(FailingRun.runScenario(build.target(), build.createScenario(file), id))), REPRODUCTION_SHARE, "replaying the file").flatMap(run -> run).orElse(null);
+    String id =
+        Optional.ofNullable(file.finding().get("id")).filter(FindingId::isSignatureId).orElse(null);
+    FailingRun own =
+        runner
+            .waitForResult(
+                runner.startTask(
+                    () ->
+                        Optional.ofNullable(
+                            FailingRun.runScenario(
+                                build.target(), build.createScenario(file), id))),
+                REPRODUCTION_SHARE,
+                "replaying the file")
+            .flatMap(run -> run)
+            .orElse(null);
     AtomicReference<@Nullable FailingRun> found = new AtomicReference<>(own);
     AtomicLong startedCount = new AtomicLong();
     AtomicLong endedCount = new AtomicLong();
@@ -208,7 +225,7 @@ public final class Explainer {
             () ->
                 createFailure(
                     "the finding did not recur in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
-                        .formatted( Formats.formatCount(endedCount.get(), "variant"))));
+                        .formatted(Formats.formatCount(endedCount.get(), "variant"))));
   }
 
   private Recording recordRun(Scenario scenario, RunOutcome expected) {

@@ -1,15 +1,14 @@
 package io.crashpoint.campaign.explain;
 
-import java.util.Collections;
 import io.crashpoint.report.explain.FactorTable;
 import io.crashpoint.report.explain.FailureRate;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.triage.shrink.Factor;
 import io.crashpoint.triage.shrink.FailingRun;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Measures the failure rate of a run's variants with all of its factors, and without each. */
@@ -74,11 +73,15 @@ final class FactorExperiment {
     long maxRunCount = samples.stream().mapToLong(sample -> sample.startedCount).max().orElse(0);
     return control.startedCount <= CONTROL_WEIGHT * maxRunCount || samples.isEmpty()
         ? control
-        : Collections.min(samples, Comparator.comparingLong(sample -> countWeightedRuns(sample, sample.startedCount)));
+        : Collections.min(
+            samples,
+            Comparator.comparingLong(sample -> countWeightedRuns(sample, sample.startedCount)));
   }
 
   private long countWeightedRuns(Sample sample, long runCount) {
-    return control.rate.decideNecessity(sample.rate) == FailureRate.Necessity.UNDECIDED ? runCount : DECIDED_WEIGHT * runCount;
+    return control.rate.decideNecessity(sample.rate) == FailureRate.Necessity.UNDECIDED
+        ? runCount
+        : DECIDED_WEIGHT * runCount;
   }
 
   synchronized FactorTable getTable() {

@@ -71,7 +71,8 @@ public final class StoppedRun implements RunListener {
 
   /** Describes the last event, and each thread. */
   public String formatText() {
-    List<String> lines = new ArrayList<>(List.of("stopped at event " + lastEventNumber + ": " + description));
+    List<String> lines =
+        new ArrayList<>(List.of("stopped at event " + lastEventNumber + ": " + description));
     for (ThreadStack thread : threads) {
       lines.add("\n" + thread.formatTitle());
       thread.frames().forEach(line -> lines.add("    at " + line.frame()));

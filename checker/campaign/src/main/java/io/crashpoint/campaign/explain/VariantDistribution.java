@@ -1,16 +1,16 @@
 package io.crashpoint.campaign.explain;
 
-import io.crashpoint.scenario.setting.Nodes;
-import io.crashpoint.sandbox.threads.SimulationThreads;
-import io.crashpoint.scenario.step.Step;
 import io.crashpoint.report.explain.FailureRate;
+import io.crashpoint.sandbox.threads.SimulationThreads;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.SwitchFilter;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.triage.shrink.FailingRun;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,7 +100,14 @@ final class VariantDistribution {
       steps.addAll(body);
     }
     steps.add(new Step.Settle());
-    return new Scenario(scenario.seed(), scenario.settings(), scenario.library(), steps, scenario.script(), scenario.faults(), scenario.masks());
+    return new Scenario(
+        scenario.seed(),
+        scenario.settings(),
+        scenario.library(),
+        steps,
+        scenario.script(),
+        scenario.faults(),
+        scenario.masks());
   }
 
   private <T> void addChoices(Setting<T> setting, String... texts) {

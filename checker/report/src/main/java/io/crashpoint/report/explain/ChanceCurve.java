@@ -28,13 +28,17 @@ public record ChanceCurve(List<Point> points) {
     private boolean isSignificant() {
       FailureRate first = from.rate();
       FailureRate second = to.rate();
-      double share = (double) (first.failureCount() + second.failureCount()) / (first.runCount() + second.runCount());
-      double standardError = Math.sqrt(share * (1 - share) * (1.0 / first.runCount() + 1.0 / second.runCount()));
+      double share =
+          (double) (first.failureCount() + second.failureCount())
+              / (first.runCount() + second.runCount());
+      double standardError =
+          Math.sqrt(share * (1 - share) * (1.0 / first.runCount() + 1.0 / second.runCount()));
       return getHeight() >= Math.max(MIN_RISE, MIN_SIGNIFICANCE * standardError);
     }
 
     private boolean overlapsRise(Rise other) {
-      return from.eventNumber() < other.to.eventNumber() && other.from.eventNumber() < to.eventNumber();
+      return from.eventNumber() < other.to.eventNumber()
+          && other.from.eventNumber() < to.eventNumber();
     }
   }
 
@@ -46,11 +50,12 @@ public record ChanceCurve(List<Point> points) {
         .flatMap(end -> points.stream().limit(end).map(from -> new Rise(from, points.get(end))))
         .filter(Rise::isSignificant)
         .sorted(Comparator.comparingLong(Rise::getWidth))
-        .forEachOrdered(rise -> {
-          if (rises.stream().noneMatch(rise::overlapsRise)) {
-            rises.add(rise);
-          }
-        });
+        .forEachOrdered(
+            rise -> {
+              if (rises.stream().noneMatch(rise::overlapsRise)) {
+                rises.add(rise);
+              }
+            });
     rises.sort(Comparator.comparingDouble(rise -> -rise.getHeight()));
     return rises;
   }

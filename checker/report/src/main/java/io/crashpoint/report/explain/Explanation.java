@@ -1,6 +1,5 @@
 package io.crashpoint.report.explain;
 
-import java.util.SortedMap;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.scenario.setting.ValueType;
@@ -8,6 +7,7 @@ import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
 
 /**
  * What {@code crashpoint explain} has learned about one finding.

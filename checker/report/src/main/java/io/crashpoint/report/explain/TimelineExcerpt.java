@@ -53,9 +53,13 @@ public final class TimelineExcerpt {
                 && !(entry.event() instanceof Event.MessageReceived));
     // Exceptions and warnings tell more about a stall or a failure than about a wrong claim.
     int errorCount = violation.event() instanceof Event.Failed ? 12 : 3;
-    excerpt.selectFirstOfShapes(errorCount, "first such exception", entry -> entry.kind() == Kind.EXCEPTION && !entry.frames().isEmpty());
     excerpt.selectFirstOfShapes(
-        errorCount, "first such warning",
+        errorCount,
+        "first such exception",
+        entry -> entry.kind() == Kind.EXCEPTION && !entry.frames().isEmpty());
+    excerpt.selectFirstOfShapes(
+        errorCount,
+        "first such warning",
         entry ->
             entry.kind() == Kind.LOG
                 && entry.text().matches("(?s).*\\b(WARN|WARNING|ERROR|SEVERE|FATAL)\\b.*"));
@@ -119,7 +123,11 @@ public final class TimelineExcerpt {
             .filter(
                 index ->
                     shapes.add(
-                        List.of(entries.get(index).node(), entries.get(index).frames().isEmpty() ? entries.get(index).formatShape() : entries.get(index).frames().get(0))))
+                        List.of(
+                            entries.get(index).node(),
+                            entries.get(index).frames().isEmpty()
+                                ? entries.get(index).formatShape()
+                                : entries.get(index).frames().get(0))))
             .toArray();
     Arrays.stream(indexes)
         .skip(Math.max(0, indexes.length - count))

@@ -4,11 +4,14 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.node.ThreadSwitch;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Names the faults of a run that have no marker in its diagram. */
 public final class UndrawnFaults {
+  private static final int MAX_SWITCH_COUNT = 10;
+
   private UndrawnFaults() {}
 
   public static List<String> describeFaults(Evidence evidence, SpaceTimeDiagram diagram) {
@@ -26,11 +29,12 @@ public final class UndrawnFaults {
     evidence.faults().stream()
         .filter(fault -> fault.fault().effect().kind() == FaultKind.SLOW_CALL)
         .forEach(fault -> descriptions.add(fault.formatFault()));
-    evidence
-        .outcome()
-        .statistics()
-        .getThreadSwitches()
-        .forEach(threadSwitch -> descriptions.add("preemption: " + threadSwitch.formatSwitch()));
+    List<ThreadSwitch> switches = evidence.outcome().statistics().getThreadSwitches();
+    if (switches.size() > MAX_SWITCH_COUNT) {
+      descriptions.add(Formats.formatCount(switches.size(), "preemption"));
+    } else {
+      switches.forEach(each -> descriptions.add("preemption: " + each.formatSwitch()));
+    }
     descriptions.add("heartbeats and lost messages");
     return descriptions;
   }

@@ -1,7 +1,7 @@
 package io.crashpoint.triage.finding;
 
-import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.LibraryCode;
+import io.crashpoint.sandbox.coverage.CoverageSite;
 import org.jspecify.annotations.Nullable;
 
 /** A line of the library; {@code line} is negative if the class has no line numbers. */
@@ -17,7 +17,8 @@ public record CodeLocation(String className, String method, @Nullable String fil
 
   public static CodeLocation convertSite(CoverageSite site) {
     String fileName = LibraryCode.getTopLevelName(site.className().replace('.', '/')) + ".java";
-    return convertFrame(new StackTraceElement(site.className(), site.methodName(), fileName, site.line()));
+    return convertFrame(
+        new StackTraceElement(site.className(), site.methodName(), fileName, site.line()));
   }
 
   /** Returns "Class.method", without the numbers that a compiler gives to anonymous classes. */

@@ -1,18 +1,18 @@
 package io.crashpoint.triage.location;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import io.crashpoint.triage.probe.BoundedReplay;
-import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.probe.BoundedReplay;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.step.Scenario;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 
 /** Finds the code that a library setting selects, by comparing runs with and without it. */
 public final class SettingCoverage {
@@ -37,22 +37,27 @@ public final class SettingCoverage {
    * @param maxEventCount ends each run
    * @param overdue once true, no further setting is compared
    */
-  public static SortedMap<String, List<CodeLocation>> findSelectedCode(LoadedTarget target, Scenario scenario, long maxEventCount, BooleanSupplier overdue) {
+  public static SortedMap<String, List<CodeLocation>> findSelectedCode(
+      LoadedTarget target, Scenario scenario, long maxEventCount, BooleanSupplier overdue) {
     SettingCoverage coverage = new SettingCoverage(target, maxEventCount);
     SortedMap<String, List<CodeLocation>> locationsBySetting = new TreeMap<>();
     List<Set<SiteOutcome>> runsWith = new ArrayList<>();
-    new TreeMap<>(target.getTarget().getSettingChoices()).forEach((name, choices) -> {
-      String value = scenario.library().getOrDefault(name, choices.get(0));
-      if (!value.equals(choices.get(0)) && !overdue.getAsBoolean()) {
-        if (runsWith.isEmpty()) {
-          runsWith.addAll(coverage.recordRuns(scenario));
-        }
-        Set<SiteOutcome> selected = new LinkedHashSet<>(runsWith.get(0));
-        runsWith.forEach(selected::retainAll);
-        coverage.recordRuns(scenario.withLibrarySetting(name, choices.get(0))).forEach(selected::removeAll);
-        locationsBySetting.put(name + ": " + value, coverage.listLocations(selected));
-      }
-    });
+    new TreeMap<>(target.getTarget().getSettingChoices())
+        .forEach(
+            (name, choices) -> {
+              String value = scenario.library().getOrDefault(name, choices.get(0));
+              if (!value.equals(choices.get(0)) && !overdue.getAsBoolean()) {
+                if (runsWith.isEmpty()) {
+                  runsWith.addAll(coverage.recordRuns(scenario));
+                }
+                Set<SiteOutcome> selected = new LinkedHashSet<>(runsWith.get(0));
+                runsWith.forEach(selected::retainAll);
+                coverage
+                    .recordRuns(scenario.withLibrarySetting(name, choices.get(0)))
+                    .forEach(selected::removeAll);
+                locationsBySetting.put(name + ": " + value, coverage.listLocations(selected));
+              }
+            });
     return locationsBySetting;
   }
 
@@ -61,9 +66,15 @@ public final class SettingCoverage {
     List<Set<SiteOutcome>> runs = new ArrayList<>();
     for (int offset = 0; offset < SEED_COUNT; offset++) {
       Set<SiteOutcome> outcomes = new LinkedHashSet<>();
-      CoverageRecorder.getCurrent().recordEveryHit((siteIndex, outcome) -> outcomes.add(new SiteOutcome(siteIndex, outcome)));
+      CoverageRecorder.getCurrent()
+          .recordEveryHit(
+              (siteIndex, outcome) -> outcomes.add(new SiteOutcome(siteIndex, outcome)));
       try {
-        var unused = BoundedReplay.runScenario(target.getInstrumentedCopy(), scenario.withSeedAndFaults(scenario.seed() + offset, scenario.faults()), maxEventCount);
+        var unused =
+            BoundedReplay.runScenario(
+                target.getInstrumentedCopy(),
+                scenario.withSeedAndFaults(scenario.seed() + offset, scenario.faults()),
+                maxEventCount);
       } finally {
         CoverageRecorder.getCurrent().restartRecording(null);
       }
@@ -75,7 +86,10 @@ public final class SettingCoverage {
   private List<CodeLocation> listLocations(Set<SiteOutcome> outcomes) {
     Set<String> methods = new HashSet<>();
     return outcomes.stream()
-        .map(outcome -> CodeLocation.convertSite(target.getInstrumentedCopy().getCoverage().getSite(outcome.siteIndex())))
+        .map(
+            outcome ->
+                CodeLocation.convertSite(
+                    target.getInstrumentedCopy().getCoverage().getSite(outcome.siteIndex())))
         .filter(location -> methods.add(location.formatMethod()))
         .limit(MAX_LOCATION_COUNT)
         .toList();

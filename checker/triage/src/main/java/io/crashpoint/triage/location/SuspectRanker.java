@@ -2,7 +2,6 @@ package io.crashpoint.triage.location;
 
 import io.crashpoint.sandbox.LibraryCode;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
@@ -291,7 +290,8 @@ public final class SuspectRanker {
   }
 
   private CodeLocation getLocation(int outcomeIndex) {
-    return CodeLocation.convertSite(coverage.getSite(spectra.getOutcomes().getSiteIndex(outcomeIndex)));
+    return CodeLocation.convertSite(
+        coverage.getSite(spectra.getOutcomes().getSiteIndex(outcomeIndex)));
   }
 
   /** Returns fresh scenarios of the finding's profile, with snapshots no larger than its own. */

@@ -56,11 +56,20 @@ public final class FailingRun {
     this.verification = verification;
   }
 
-  /** Runs {@code scenario}, and returns null unless it shows the finding {@code findingId}, or with null any finding. */
+  /**
+   * Runs {@code scenario}, and returns null unless it shows the finding {@code findingId}, or with
+   * null any finding.
+   */
   public static @Nullable FailingRun runScenario(
       LoadedTarget target, Scenario scenario, @Nullable String findingId) {
     RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
-    Cause cause = outcome.violation() == null ? null : Attributor.findCauses(target, scenario, outcome).stream().filter(each -> findingId == null || each.id().equals(findingId)).findFirst().orElse(null);
+    Cause cause =
+        outcome.violation() == null
+            ? null
+            : Attributor.findCauses(target, scenario, outcome).stream()
+                .filter(each -> findingId == null || each.id().equals(findingId))
+                .findFirst()
+                .orElse(null);
     if (cause == null) {
       return null;
     }
