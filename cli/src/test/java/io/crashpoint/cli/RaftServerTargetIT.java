@@ -73,6 +73,23 @@ class RaftServerTargetIT {
   }
 
   @Test
+  void killAndPowerLossInTwoRenewalsAreNoCopy() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path script =
+        launcher.writeFile(
+            "script.yaml",
+            """
+            cluster: {voters: 1, spares: 0}
+            steps: [{write: 1}, {wait: 5s}, settle]
+            addressed_faults:
+              - {node: A, incarnation: 1, phase: leader, role: A/marker-state, call: sync, occurrence: 1, kind: process-kill}
+              - {node: A, incarnation: 2, phase: recovery, role: A/marker-state, call: write, occurrence: 1, kind: power-loss, loss: all}
+            """);
+
+    launcher.runCommand("replay", script, "--target", "raft-server").assertStatus(0);
+  }
+
+  @Test
   @Tag("long")
   void patchedServerLosesAnAcknowledgedWrite() throws IOException {
     Launcher launcher = new Launcher(directory);

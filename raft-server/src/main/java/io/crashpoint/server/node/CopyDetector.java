@@ -37,7 +37,7 @@ public final class CopyDetector {
   public CopyDetector(Path nodeDirectory) throws IOException {
     this.nodeDirectory = nodeDirectory;
     stateFile = nodeDirectory.resolve("marker-state");
-    savedState = readState();
+    savedState = parseState(StateFiles.loadLine(stateFile));
     newCopy = savedState != null && !matchesMarker(savedState);
   }
 
@@ -63,7 +63,7 @@ public final class CopyDetector {
    * the files that changed since the backup.
    */
   public synchronized void renewMarkers() throws IOException {
-    if (!Objects.equals(readState(), savedState)) {
+    if (!Objects.equals(parseState(StateFiles.readLine(stateFile)), savedState)) {
       throw new IOException(stateFile + " was replaced or deleted while the node was running");
     }
     int markerIndex = savedState == null ? 0 : 1 - savedState.markerIndex();
@@ -86,8 +86,7 @@ public final class CopyDetector {
   }
 
   /** A power loss may tear the line, which then is no evidence, like a missing file. */
-  private @Nullable State readState() throws IOException {
-    String line = StateFiles.readLine(stateFile);
+  private static @Nullable State parseState(@Nullable String line) {
     if (line == null || !line.matches("[12] [01] [0-8][0-9]{18} [0-9a-f]+")) {
       return null;
     }

@@ -16,6 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class StateFiles {
   private StateFiles() {}
 
+  /**
+   * Returns the line in {@code file}, or null if it does not exist. A killed process may have left
+   * the file or its directory unsynced, so both are synced before the caller relies on them.
+   */
+  static @Nullable String loadLine(Path file) throws IOException {
+    String line = readLine(file);
+    if (line != null) {
+      AtomicFiles.syncPath(file);
+      AtomicFiles.syncPath(file.resolveSibling("."));
+    }
+    return line;
+  }
+
   /** Returns the line in {@code file}, or null if it does not exist. */
   static @Nullable String readLine(Path file) throws IOException {
     try {

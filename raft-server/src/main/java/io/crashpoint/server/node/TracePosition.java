@@ -19,7 +19,7 @@ record TracePosition(int incarnation, long sequence) {
 
   /** Returns {@link #NONE} if {@code file} does not exist, and possibly {@link #DAMAGED}. */
   static TracePosition readFile(Path file) throws IOException {
-    String line = StateFiles.readLine(file);
+    String line = StateFiles.loadLine(file);
     if (line == null) {
       return NONE;
     }
