@@ -1,0 +1,33 @@
+# One leader truncates a node's log and commits nothing. The next leader's history diverges earlier,
+# and it sends a snapshot that ends between the two indexes.
+version: 1
+runs: 4
+cluster: {voters: 5}
+network: {delay: 15ms}
+library: {retained_entries: 0}
+steps:
+  - elect: A
+  - write: 1
+  - wait: 200ms
+  - block: {from: A, to: [C, D, E]}
+  - burst: {count: 8, nodes: A}
+  - wait: 50ms
+  - isolate: A
+  - burst: {count: 1, nodes: A}
+  - block: {from: [C, D, E], to: [C, D, E]}
+  - wait_for: {event: vote, nodes: [C, D, E], count: 3}
+  - block: {from: B, to: [C, D, E]}
+  - wait_for: {event: leadership-start, nodes: B}
+  - heal: A
+  - block: {from: A, to: [C, D, E]}
+  - block: {from: [C, D, E], to: A}
+  - wait_for: {event: truncation, nodes: A}
+  - wait: 20ms
+  - isolate: B
+  - isolate: A
+  - heal: [C, D, E]
+  - elect: C
+  - write: 2
+  - snapshot: C
+  - heal: A
+  - catch_up: A
