@@ -21,17 +21,19 @@
     @endfor
   </table></section>
 @endfor
-@if(totals.getRecoveredStateCount() > 0)
+!{Growth growth = Growth.computeGrowth(report);}
+@if(growth != null)
   !{GrowthPlot plot = GrowthPlot.createPlot(totals);}
-  <h2>Recovered states over runs</h2>
+  <h2>New behaviour over runs</h2>
   <section class="card">
-    <p>${formatCount(totals.getRecoveredStateCount(), "distinct state")}, of which the last tenth of the runs found ${formatNumber(GrowthPlot.countRecentStates(totals))}.
-      <span class="note">Probed ${formatNumber(totals.getCrashPoints().probed())} of ${formatCount(totals.getCrashPoints().seen(), "crash point")}.</span></p>
-    <svg id="growth" viewBox="-70 -12 ${GrowthPlot.WIDTH + 120} ${GrowthPlot.HEIGHT + 40}" role="img" aria-label="Known recovered states over runs">
+    <p id="recent-growth">Growth: ${growth.describeGrowth()}.
+      <span class="note">An event sequence is four successive state changes of one node. While the line rises, more runs reach more.
+        Probed ${formatNumber(totals.getCrashPoints().probed())} of ${formatCount(totals.getCrashPoints().seen(), "crash point")}, with ${formatCount(totals.getRecoveredStateCount(), "recovered state")}.</span></p>
+    <svg id="growth" viewBox="-70 -12 ${GrowthPlot.WIDTH + 120} ${GrowthPlot.HEIGHT + 40}" role="img" aria-label="Known event sequences over runs">
       @for(int tick = 0; tick <= GrowthPlot.TICK_COUNT; tick++)
         !{int y = GrowthPlot.HEIGHT - tick * GrowthPlot.HEIGHT / GrowthPlot.TICK_COUNT;}
         <line class="grid" x1="0" x2="${GrowthPlot.WIDTH}" y1="${y}" y2="${y}"/>
-        <text class="axis" x="-8" y="${y + 4}" text-anchor="end">${formatNumber(tick * plot.stateLimit() / GrowthPlot.TICK_COUNT)}</text>
+        <text class="axis" x="-8" y="${y + 4}" text-anchor="end">${formatNumber(tick * plot.sequenceLimit() / GrowthPlot.TICK_COUNT)}</text>
         <text class="axis" x="${tick * GrowthPlot.WIDTH / GrowthPlot.TICK_COUNT}" y="${GrowthPlot.HEIGHT + 20}" text-anchor="middle">${formatCount(tick * plot.runLimit() / GrowthPlot.TICK_COUNT, "run")}</text>
       @endfor
       <polyline points="${plot.points()}"/>

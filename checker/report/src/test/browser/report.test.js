@@ -174,6 +174,7 @@ test("an incomplete campaign shows its growth and the situation that it missed",
 
   assert.match(await page.innerText("#checks"), /incomplete\s+situations\s+lost-disk/);
   assert.match(await page.innerText("#situations .required"), /lost-disk\s+never reached/);
+  assert.match(await page.innerText("#recent-growth"), /the last \d+ runs added [\d,]+ of [\d,]+ event sequences/);
   assert.ok((await page.locator("#growth polyline").boundingBox()).height > 100);
 });
 

@@ -212,7 +212,9 @@ class ReplayIT {
 
   @Test
   void campaignDigestDoesNotDependOnThreadsOrJvm() throws IOException {
-    Path config = launcher.writeFile("small.yaml", "runs: 120\nsearch: {focused_percent: 50}");
+    Path config =
+        launcher.writeFile(
+            "small.yaml", "runs: 120\nsearch: {focused_percent: 50, guided_percent: 25}");
     launcher.runCommand("check", config, "--threads", 1, "--output", "one").assertStatus(0);
     new Launcher(
             directory,
@@ -225,6 +227,11 @@ class ReplayIT {
         .assertStatus(0);
 
     assertThat(launcher.readSummary("one").at("/runs/guided").asLong()).isPositive();
+    assertThat(launcher.readSummary("one").at("/recent_growth/event_sequences").asLong())
+        .isPositive();
+    assertThat(launcher.readSummary("eight").get("generators"))
+        .isNotEmpty()
+        .isEqualTo(launcher.readSummary("one").get("generators"));
     assertThat(launcher.readSummary("eight").get("campaign_digest"))
         .isEqualTo(launcher.readSummary("one").get("campaign_digest"));
     assertThat(directory.resolve("eight/runs.ndjson"))

@@ -28,7 +28,9 @@ public record Feature(Kind kind, long hash) {
     /** A situation, or a class of recovered state, that a run of the corpus reaches. */
     CORPUS_COVERAGE,
     /** What was done at a branch, handler or storage call of the library. */
-    LIBRARY_SITE
+    LIBRARY_SITE,
+    /** The kinds of a few successive state changes of one node. */
+    EVENT_SEQUENCE
   }
 
   private static final List<Kind> KINDS = List.of(Kind.values());

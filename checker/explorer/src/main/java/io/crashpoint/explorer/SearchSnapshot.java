@@ -1,12 +1,20 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.util.List;
 
-/** The shared search state from which a task starts. Nothing changes it, so threads share it. */
+/**
+ * The shared search state from which a task starts. Nothing changes it, so threads share it.
+ *
+ * @param generatorWeights the weights of the focused runs, by {@link Generator#ordinal}
+ */
 public record SearchSnapshot(
-    FeatureCounts features, List<FindingGroup> findingGroups, long runCount) {
+    FeatureCounts features,
+    List<FindingGroup> findingGroups,
+    long runCount,
+    List<Integer> generatorWeights) {
   public static SearchSnapshot createEmpty() {
-    return new SearchSnapshot(new FeatureCounts(), List.of(), 0);
+    return new SearchSnapshot(new FeatureCounts(), List.of(), 0, Generator.DEFAULT_WEIGHTS);
   }
 }

@@ -7,6 +7,7 @@ import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.plan.GeneratorTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.Situation;
@@ -108,14 +109,7 @@ public final class SummaryWriter {
       writeSites(coverage.putObject("error_handlers"), sites.handlers());
       writeSites(coverage.putObject("recovery_branches"), sites.recoveryBranches());
     }
-    ArrayNode growth = summary.putArray("growth");
-    for (CampaignTotals.GrowthPoint point : totals.getGrowth()) {
-      growth
-          .addObject()
-          .put("runs", point.runCount())
-          .put("recovered_states", point.recoveredStateCount())
-          .put("runs_with_new_state", point.productiveRunCount());
-    }
+    writeGrowth(summary, report);
     ArrayNode checks = summary.putArray("checks");
     for (Check check : report.checks()) {
       checks
@@ -193,6 +187,36 @@ public final class SummaryWriter {
               .put("run_count", row.runCount());
       row.rules().forEach(node.putArray("rules")::add);
       row.missingDeclarations().forEach(node.putArray("missing_declarations")::add);
+    }
+  }
+
+  private static void writeGrowth(ObjectNode summary, CampaignReport report) {
+    ArrayNode points = summary.putArray("growth");
+    for (CampaignTotals.GrowthPoint point : report.totals().getGrowth()) {
+      points
+          .addObject()
+          .put("runs", point.runCount())
+          .put("recovered_states", point.recoveredStateCount())
+          .put("runs_with_new_state", point.productiveRunCount())
+          .put("event_sequences", point.sequenceCount())
+          .put("signatures", point.signatureCount());
+    }
+
+    Growth growth = Growth.computeGrowth(report);
+    if (growth != null) {
+      summary
+          .putObject("recent_growth")
+          .put("runs", growth.countRuns())
+          .put("event_sequences", growth.countNewSequences())
+          .put("signatures", growth.countNewSignatures());
+    }
+
+    ObjectNode generators = summary.putObject("generators");
+    for (GeneratorTotals.Row row : report.totals().getGenerators().listRows()) {
+      generators
+          .putObject(ValueType.formatName(row.generator()))
+          .put("runs", row.runCount())
+          .put("event_sequences", row.sequenceCount());
     }
   }
 

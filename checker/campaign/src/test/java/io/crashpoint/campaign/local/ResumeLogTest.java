@@ -21,7 +21,7 @@ class ResumeLogTest {
   private static CampaignTaskExecutor.Execution createTask(String line, SearchSummary.End end) {
     SearchSummary summary =
         new SearchSummary(
-            0, 0, end, new CampaignTotals(), new FeatureCounts(), List.of(), List.of());
+            0, 0, end, new CampaignTotals(), new FeatureCounts(), List.of(), List.of(), List.of());
     return new CampaignTaskExecutor.Execution(new TaskOutput.Searched(summary), List.of(line));
   }
 

@@ -63,6 +63,7 @@ class SummaryBatchTest {
         task.index() % TASKS_PER_ERROR == 0 ? error.totals() : new CampaignTotals(),
         error.features(),
         List.of(new SearchSummary.Discovery(padding, new long[0])),
+        List.of(),
         List.of());
   }
 

@@ -69,6 +69,7 @@ final class StrategyDriver implements RunListener {
   @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
     recorder.onEvent(timeMicros, node, incarnation, sequence, event);
+    observer.onEvent(timeMicros, node, incarnation, sequence, event);
     if (event instanceof Event.Started started
         && started.diskOrigin() != Event.DiskOrigin.RETAINED) {
       strategy.onDiskReplacement(node);

@@ -11,6 +11,7 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,16 +20,23 @@ public final class RunObserver implements RunListener, AutoCloseable {
   private final CoverageRecorder recorder = CoverageRecorder.getCurrent();
   private final LibraryCoverage coverage;
   private final KnownFeatures siteFeatures;
+  private final EventSequences sequences;
   private final List<CallAddress> faultAddresses = new ArrayList<>();
 
   public RunObserver(LoadedTarget target, SearchState state) {
     coverage = target.getCoverage();
     siteFeatures = new KnownFeatures(state);
+    sequences = new EventSequences(state);
     recorder.restartRecording(
         (siteIndex, outcome) -> {
           CoverageSite site = coverage.getSite(siteIndex);
           siteFeatures.addFeature(SiteFeatures.createExecuted(site, site.isTaken(outcome)));
         });
+  }
+
+  @Override
+  public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
+    sequences.recordEvent(node, event);
   }
 
   @Override
@@ -60,6 +68,11 @@ public final class RunObserver implements RunListener, AutoCloseable {
   /** Returns the keys of the site features that the campaign did not know. */
   public long[] listSiteKeys() {
     return siteFeatures.listAddedFeatures().stream().mapToLong(Feature::toKey).toArray();
+  }
+
+  /** Returns the keys of the event sequences that the campaign did not know. */
+  public long[] listSequenceKeys() {
+    return sequences.listNewKeys();
   }
 
   @Override

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The totals of a task's runs, or of a campaign's tasks. Their size does not grow with the runs.
@@ -32,10 +33,17 @@ public final class CampaignTotals {
   private static final int GROWTH_DIVISOR = 16;
 
   /**
-   * After {@code runCount} runs, {@code recoveredStateCount} states were known, and {@code
-   * productiveRunCount} runs had found a new one.
+   * What was known after {@code runCount} runs.
+   *
+   * @param productiveRunCount the runs that had found a new recovered state
+   * @param sequenceCount the distinct event sequences
    */
-  public record GrowthPoint(long runCount, long recoveredStateCount, long productiveRunCount) {}
+  public record GrowthPoint(
+      long runCount,
+      long recoveredStateCount,
+      long productiveRunCount,
+      long sequenceCount,
+      long signatureCount) {}
 
   /** A run that ended in an error, or was inconclusive. */
   public record UndecidedRun(long runId, String seed, Verdict verdict, String message) {}
@@ -49,6 +57,7 @@ public final class CampaignTotals {
   private final Map<String, Long> workloadSituationCounts = new TreeMap<>();
   private final Map<Integer, Long> profileRunCounts = new TreeMap<>();
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
+  private final GeneratorTotals generators = new GeneratorTotals();
   private final SweepTotals sweep = new SweepTotals();
   private final DeferredViolations deferredViolations = new DeferredViolations();
   private List<UndecidedRun> undecidedExamples = List.of();
@@ -132,22 +141,46 @@ public final class CampaignTotals {
     stateSample.addSample(task.stateSample);
     runSample.addSample(task.runSample, config.policy().repeatedRunCount());
     addUndecidedRuns(task.undecidedExamples);
-    long lastCount = growth.isEmpty() ? 0 : growth.get(growth.size() - 1).runCount();
-    if (completedCount > lastCount + lastCount / GROWTH_DIVISOR) {
-      addGrowthPoint();
-    }
+
     List<FindingGroup> newGroups =
         task.groups.entrySet().stream()
             .filter(entry -> !groups.containsKey(entry.getKey()))
             .map(Map.Entry::getValue)
             .toList();
     task.groups.forEach(this::addFindingGroup);
+
+    long lastCount = growth.isEmpty() ? 0 : growth.get(growth.size() - 1).runCount();
+    if (completedCount > lastCount + lastCount / GROWTH_DIVISOR) {
+      addGrowthPoint();
+    }
     return newGroups;
   }
 
   private void addGrowthPoint() {
     growth.removeIf(point -> point.runCount() == completedCount);
-    growth.add(new GrowthPoint(completedCount, getRecoveredStateCount(), productiveRunCount));
+    growth.add(getCurrentPoint());
+  }
+
+  public GrowthPoint getCurrentPoint() {
+    return new GrowthPoint(
+        completedCount,
+        getRecoveredStateCount(),
+        productiveRunCount,
+        generators.countSequences(),
+        groups.size());
+  }
+
+  /** Returns the last growth point within the first half of the runs, or null if it has none. */
+  public @Nullable GrowthPoint findHalfwayPoint() {
+    return growth.stream()
+        .filter(point -> 2 * point.runCount() <= completedCount)
+        .reduce((earlier, later) -> later)
+        .orElse(null);
+  }
+
+  /** Returns the totals of each generator. Only a campaign's merge fills them. */
+  public GeneratorTotals getGenerators() {
+    return generators;
   }
 
   private void addUndecidedRuns(List<UndecidedRun> runs) {

@@ -41,6 +41,7 @@ final class ProfileQueue {
 
   private final CampaignConfig config;
   private final int profileIndex;
+  private final List<Integer> generatorWeights;
   private final RandomStream random;
   private final ArrayDeque<PlannedRun> required = new ArrayDeque<>();
   private final Frontier crashes = new Frontier();
@@ -48,7 +49,13 @@ final class ProfileQueue {
 
   private final boolean focusPermitted;
 
-  ProfileQueue(CampaignConfig config, int profileIndex, RandomStream random) {
+  /** {@code generatorWeights} has the weights of the focused runs, by ordinal. */
+  ProfileQueue(
+      CampaignConfig config,
+      int profileIndex,
+      List<Integer> generatorWeights,
+      RandomStream random) {
+    this.generatorWeights = generatorWeights;
     this.config = config;
     this.profileIndex = profileIndex;
     this.random = random;
@@ -112,7 +119,10 @@ final class ProfileQueue {
 
   PlannedRun chooseRun() {
     return chooseRun(
-        () -> random.drawWeighted(List.of(Generator.values()), generator -> generator.weight));
+        () ->
+            random.drawWeighted(
+                List.of(Generator.values()),
+                generator -> generatorWeights.get(generator.ordinal())));
   }
 
   /** Like {@link #chooseRun()}, but a focused run is one race. */
@@ -129,7 +139,9 @@ final class ProfileQueue {
       return new PlannedRun(createSchedule(focusedGenerator.get()), 0);
     }
     PlannedRun entry =
-        random.drawPercent(config.getLong(Option.GUIDED_PERCENT)) ? pollGuided() : null;
+        random.drawPercent(config.getGuidedPercent(config.profiles().get(profileIndex)))
+            ? pollGuided()
+            : null;
     if (entry != null) {
       return entry;
     }

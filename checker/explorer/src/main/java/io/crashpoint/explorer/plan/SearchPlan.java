@@ -6,6 +6,7 @@ import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.Strategy;
+import io.crashpoint.scenario.distribution.Generator;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.triage.finding.FindingGroup;
@@ -96,7 +97,7 @@ public final class SearchPlan {
   public List<SearchTask> startSearch(CampaignConfig config) {
     RandomStream random = new RandomStream(config.getLong(Option.SEED), "scenarios", 0);
     IntFunction<PlannedRun> createFreshRun =
-        index -> new ProfileQueue(config, index, random).chooseRun();
+        index -> new ProfileQueue(config, index, Generator.DEFAULT_WEIGHTS, random).chooseRun();
     List<PlannedRun> runs = new ArrayList<>();
     for (int index = 0; index < config.profiles().size(); index++) {
       Profile profile = config.profiles().get(index);
@@ -217,6 +218,11 @@ public final class SearchPlan {
   }
 
   private void mergeSummary(CampaignConfig config, SearchSummary summary, Update update) {
+    for (GeneratorReport report : summary.generators()) {
+      totals
+          .getGenerators()
+          .addReport(report, key -> !features.isKnown(key) && features.addCount(key, 1));
+    }
     update.newGroups().addAll(totals.addTotals(config, summary.totals()));
     for (long key : summary.features().listKeys()) {
       features.addCount(key, summary.features().getCount(key));

@@ -18,6 +18,7 @@ public record SearchSummary(
     CampaignTotals totals,
     FeatureCounts features,
     List<Discovery> discoveries,
+    List<GeneratorReport> generators,
     List<PlannedRun> followUps) {
   /** Why a task ended. */
   public enum End {
@@ -49,6 +50,7 @@ public record SearchSummary(
         End.STOPPED,
         totals,
         new FeatureCounts(),
+        List.of(),
         List.of(),
         List.of());
   }

@@ -7,6 +7,7 @@ import io.crashpoint.triage.finding.FindingGroup;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The newest snapshot of a search, and the features that arrived after it. Every worker copies each
@@ -16,6 +17,9 @@ import java.util.List;
 final class SharedFeatures {
   static final int MAX_KEYS_PER_KIND = 1 << 14;
   static final int MAX_KEYS_PER_TASK = 512;
+
+  private static final Set<Feature.Kind> SEPARATELY_REPORTED_KINDS =
+      Set.of(Feature.Kind.LIBRARY_SITE, Feature.Kind.CORPUS_COVERAGE, Feature.Kind.EVENT_SEQUENCE);
 
   private SearchSnapshot snapshot = SearchSnapshot.createEmpty();
   private FeatureCounts laterFeatures = new FeatureCounts();
@@ -37,8 +41,7 @@ final class SharedFeatures {
     long[] keys = features.listKeys();
     List<Feature.Kind> kinds =
         Arrays.stream(Feature.Kind.values())
-            .filter(
-                kind -> kind != Feature.Kind.LIBRARY_SITE && kind != Feature.Kind.CORPUS_COVERAGE)
+            .filter(kind -> !SEPARATELY_REPORTED_KINDS.contains(kind))
             .sorted(Comparator.comparingInt(features::countKeys))
             .toList();
     FeatureCounts selected = new FeatureCounts();
@@ -73,7 +76,10 @@ final class SharedFeatures {
         || groups.size() > snapshot.findingGroups().size()) {
       snapshot =
           new SearchSnapshot(
-              snapshot.features().computeSum(laterFeatures), groups, totals.getCompletedCount());
+              snapshot.features().computeSum(laterFeatures),
+              groups,
+              totals.getCompletedCount(),
+              totals.getGenerators().computeWeights());
       laterFeatures = new FeatureCounts();
     }
     return snapshot;

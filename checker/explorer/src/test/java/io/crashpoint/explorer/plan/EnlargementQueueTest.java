@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class EnlargementQueueTest {
   private static RunResult createPass(long seed, boolean enlargeable) {
     String token = new SeedToken(0, 0, Schedule.createFresh(0, seed)).toString();
-    return TestResults.createPass(token, new RunFeedback(enlargeable, new long[0]));
+    return TestResults.createPass(token, new RunFeedback(enlargeable, new long[0], new long[0], 0));
   }
 
   @Test

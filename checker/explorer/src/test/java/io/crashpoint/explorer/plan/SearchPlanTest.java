@@ -161,8 +161,17 @@ class SearchPlanTest {
         new CorpusCandidate(new StateKey(7, 8), TestResults.createCrash(0, Phase.FOLLOWER), 0);
     CampaignTotals totals =
         runSearch(
-            "runs: 500\n" + config,
+            "runs: 500\nsearch: {guided_percent: 25}\n" + config,
             run -> createResult(run, Verdict.PASS, List.of(), List.of(candidate), 500_000));
+
+    assertThat(totals.getGuidedCount() > 0).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"seed: 1, false", "full_size: true, false", "steps: [heal], true"})
+  void onlyAScriptHasGuidedRunsByDefault(String config, boolean expected) {
+    CampaignTotals totals =
+        runSearch("runs: 500\n" + config, run -> createPass(run, 7, run.runId()));
 
     assertThat(totals.getGuidedCount() > 0).isEqualTo(expected);
   }

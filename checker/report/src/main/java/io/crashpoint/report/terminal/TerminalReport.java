@@ -6,6 +6,7 @@ import io.crashpoint.report.CampaignReport;
 import io.crashpoint.report.Check;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.Formats;
+import io.crashpoint.report.Growth;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.report.WorkList;
@@ -107,6 +108,10 @@ public final class TerminalReport {
 
   private static String formatSummary(CampaignReport report, Path reportFile) {
     List<String> lines = new ArrayList<>(formatCountLines(report));
+    Growth growth = Growth.computeGrowth(report);
+    if (growth != null) {
+      lines.add(formatLine("growth", growth.describeGrowth()));
+    }
     if (!report.describeExcuses().isEmpty()) {
       lines.add(formatLine("excuses", String.join(", ", report.describeExcuses())));
     }

@@ -155,4 +155,15 @@ public record CampaignConfig(
   public CampaignConfig withCorpus(List<String> seeds) {
     return new CampaignConfig(text, target, options, profiles, finding, policy, seeds);
   }
+
+  /**
+   * Returns {@code search.guided_percent} for {@code profile}. Unless it is given, only a script
+   * has guided runs: elsewhere they find bugs at a third of the rate of fresh seeds, and only reach
+   * more from each recovered state (journal/generator-shares.md).
+   */
+  public long getGuidedPercent(Profile profile) {
+    return profile.steps() != null || options.containsKey(Option.GUIDED_PERCENT)
+        ? getLong(Option.GUIDED_PERCENT)
+        : 0;
+  }
 }

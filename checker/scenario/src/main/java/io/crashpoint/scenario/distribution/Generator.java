@@ -3,6 +3,8 @@ package io.crashpoint.scenario.distribution;
 import io.crashpoint.scenario.setting.FaultSettings;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.TrafficSettings;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The ways to generate a run's steps. All but the first make a focused run: a short run with little
@@ -22,7 +24,11 @@ public enum Generator {
   /** Faults that are repeated to show leaks. */
   CYCLE(11, FaultSettings.CYCLE_PERCENT, 0, 0);
 
-  /** Its share of a campaign's focused runs. */
+  /** The {@link #weight} of each generator, by ordinal. */
+  public static final List<Integer> DEFAULT_WEIGHTS =
+      Stream.of(values()).map(generator -> generator.weight).toList();
+
+  /** Its share of the focused runs at the start of a campaign. */
   public final int weight;
 
   /** A profile that gives this setting gets {@link #RACES} in place of this generator. */
