@@ -353,6 +353,14 @@ final class ReplayCommand implements Callable<Integer> {
     if (traceDirectory == null) {
       return build.collectEvidence(scenario, (node, incarnation, sequence, event) -> {});
     }
+    if (scenario.settings().hasSeveralGroups()) {
+      try (GroupTraceDirectories groups =
+          new GroupTraceDirectories(
+              traceDirectory, build.target().getTarget().getProtocolProfile())) {
+        return build.collectEvidence(
+            scenario, (node, incarnation, sequence, event) -> {}, groups::getWriter);
+      }
+    }
     TraceManifest manifest =
         new TraceManifest(
             build.target().getTarget().getProtocolProfile(),

@@ -14,13 +14,15 @@ import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryReader;
 import io.crashpoint.trace.codec.TraceFormatException;
-import io.crashpoint.trace.codec.TraceManifest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -40,7 +42,8 @@ final class ValidateCommand implements Callable<Integer> {
 
   @Parameters(
       paramLabel = "TRACE_DIR",
-      description = "Holds manifest.json and a NODE.ndjson file for each node.")
+      description =
+          "Holds manifest.json and a NODE.ndjson file for each node, or such a directory for each group.")
   private Path directory;
 
   @Option(names = "--json", description = "Prints one JSON object.")
@@ -50,18 +53,16 @@ final class ValidateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     PrintWriter output = specification.commandLine().getOut();
     try {
-      var reader = new TraceDirectoryReader(directory);
-      TraceManifest manifest = reader.getManifest();
-      var validator = new OrderedValidator(manifest);
-      boolean hasSteps = reader.readByStep(validator, validator::skipSteps);
-      ValidationResult result =
-          hasSteps
-              ? validator.finishTrace(reader::readByNode)
-              : CompletenessCheck.refineVerdict(
-                  validator.finishWithoutOrder(reader::readByNode), reader);
-      boolean ordered = hasSteps && !validator.mayLackEvents();
-      output.println(json ? formatJson(result, ordered) : formatText(result, ordered));
-      return ExitStatus.convertVerdict(result.verdict());
+      List<Path> groups = GroupTraceDirectories.listGroups(directory);
+      if (!groups.isEmpty()) {
+        return validateGroups(groups, output);
+      }
+      Outcome outcome = validateTrace(directory);
+      output.println(
+          json
+              ? formatJson(outcome.result(), outcome.ordered())
+              : formatText(outcome.result(), outcome.ordered()));
+      return ExitStatus.convertVerdict(outcome.result().verdict());
     } catch (TraceFormatException exception) {
       printError(output, exception.getMessage());
       throw new IllegalArgumentException(exception.getMessage(), exception);
@@ -69,6 +70,48 @@ final class ValidateCommand implements Callable<Integer> {
       printError(output, failure.toString());
       throw failure;
     }
+  }
+
+  private record Outcome(ValidationResult result, boolean ordered) {}
+
+  private static Outcome validateTrace(Path traceDirectory) throws IOException {
+    var reader = new TraceDirectoryReader(traceDirectory);
+    var validator = new OrderedValidator(reader.getManifest());
+    boolean hasSteps = reader.readByStep(validator, validator::skipSteps);
+    ValidationResult result =
+        hasSteps
+            ? validator.finishTrace(reader::readByNode)
+            : CompletenessCheck.refineVerdict(
+                validator.finishWithoutOrder(reader::readByNode), reader);
+    return new Outcome(result, hasSteps && !validator.mayLackEvents());
+  }
+
+  /** The verdict is the gravest among the groups. */
+  private int validateGroups(List<Path> groups, PrintWriter output) throws IOException {
+    ObjectNode reports = JsonNodeFactory.instance.objectNode();
+    List<String> lines = new ArrayList<>();
+    Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
+    for (Path group : groups) {
+      Outcome outcome = validateTrace(group);
+      verdicts.add(outcome.result().verdict());
+      reports.set(group.getFileName().toString(), formatJson(outcome.result(), outcome.ordered()));
+      lines.add(
+          group.getFileName() + ":\n" + formatText(outcome.result(), outcome.ordered()).indent(2));
+    }
+    Verdict verdict =
+        Stream.of(Verdict.VIOLATION, Verdict.INCONCLUSIVE, Verdict.PARTIAL_PASS)
+            .filter(verdicts::contains)
+            .findFirst()
+            .orElse(Verdict.PASS);
+    output.println(
+        json
+            ? createJson(verdict).set("groups", reports).toString()
+            : String.join("", lines)
+                + ValueType.formatName(verdict)
+                + ": "
+                + groups.size()
+                + " groups");
+    return ExitStatus.convertVerdict(verdict);
   }
 
   private void printError(PrintWriter output, @Nullable String message) {
@@ -81,7 +124,7 @@ final class ValidateCommand implements Callable<Integer> {
     return JsonNodeFactory.instance.objectNode().put("verdict", ValueType.formatName(verdict));
   }
 
-  private static String formatJson(ValidationResult result, boolean ordered) {
+  private static ObjectNode formatJson(ValidationResult result, boolean ordered) {
     ObjectNode root =
         createJson(result.verdict())
             .put("event_count", countEvents(result))
@@ -116,7 +159,7 @@ final class ValidateCommand implements Callable<Integer> {
           .put("restart_count", node.restartCount())
           .put("checked_recovery_count", node.recoveryCount());
     }
-    return root.toString();
+    return root;
   }
 
   private static String formatText(ValidationResult result, boolean ordered) {

@@ -65,6 +65,9 @@ class RuleCoverageIT {
           "steps: [{elect: A}, start_cycle, {write: 5}, repeat_cycle]",
           "snapshot: {interval: 10}, steps: [{elect: A}, start_cycle, {write: 5}, {repeat_cycle: {compact: false}}]");
 
+  private static final String GROUP_SCRIPT =
+      "cluster: {groups: 2}, steps: [{write: 1}, {delete_group: 1}, {crash: {nodes: A, kind: process-kill}}]";
+
   @ParameterizedTest
   @ValueSource(strings = {"raft", "microraft", "kafka", "ratis", "sofajraft", "jgroups-raft"})
   void reachesEveryDeclaredCheck(String target) {
@@ -100,6 +103,9 @@ class RuleCoverageIT {
       Set<Precondition> reached = EnumSet.noneOf(Precondition.class);
       for (String script : scripts) {
         reached.addAll(ScriptRuns.runScript(build, script).statistics().getPreconditions());
+      }
+      if (build.target().getTarget().hostsGroups()) {
+        reached.addAll(ScriptRuns.runScript(build, GROUP_SCRIPT).statistics().getPreconditions());
       }
       return CoverageTable.listRows(
           build.target(), precondition -> reached.contains(precondition) ? 1 : 0);

@@ -30,6 +30,12 @@ public enum Rule {
       "A restored cluster has its new voters and exactly one state, with every write that preceded the backup."),
   BACKUP_LOST(
       Severity.DATA_LOSS, "A saved backup survives a power loss and an interrupted later backup."),
+  GROUP_LOST(
+      Severity.DATA_LOSS,
+      "A host restarts with every replica that it has created and was not asked to delete."),
+  GROUP_RETURNED(
+      Severity.INCONSISTENCY,
+      "A host never opens a replica that it has deleted, and a new replica starts empty."),
   EARLIER_CLUSTER_EFFECT(
       Severity.INCONSISTENCY,
       "No message or directory of an earlier cluster affects a restored one."),

@@ -420,6 +420,8 @@ final class StateCases {
             Script::createCluster,
             script ->
                 script.emitEvent(B, new Event.Failed(Event.FailureKind.REMOVED_MEMBER, "", true))),
+        createFailureCase(Rule.GROUP_LOST, Event.FailureKind.GROUP_LOST),
+        createFailureCase(Rule.GROUP_RETURNED, Event.FailureKind.GROUP_RETURNED),
         addStep(
             Rule.ACTIVE_AFTER_STOP,
             "active-after-stop",
@@ -438,6 +440,14 @@ final class StateCases {
     return addStep(
         rule,
         cause,
+        Script::createCluster,
+        script -> script.emitEvent(B, new Event.Failed(kind, "", true)));
+  }
+
+  private static RuleCase createFailureCase(Rule rule, Event.FailureKind kind) {
+    return addStep(
+        rule,
+        rule.getId(),
         Script::createCluster,
         script -> script.emitEvent(B, new Event.Failed(kind, "", true)));
   }

@@ -6,11 +6,11 @@ import io.crashpoint.simulator.cluster.ClusterRestore;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.liveness.FullDiskCheck;
 import io.crashpoint.simulator.liveness.PromotionCheck;
-import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.restore.Operator;
 import io.crashpoint.simulator.restore.RestoreSteps;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.step.GroupSteps;
 import io.crashpoint.simulator.step.StepRunner;
 import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.simulator.workload.PaddingIndex;
@@ -31,6 +31,7 @@ final class ClusterRun {
   private final RestoreSteps restoreSteps;
   private final StepRunner runner;
   private final @Nullable ReplayCheck replay;
+  private final @Nullable GroupSteps groupSteps;
 
   ClusterRun(RunContext context, Recorder recorder) {
     this(context, recorder, new Cluster(context, recorder), null);
@@ -41,12 +42,15 @@ final class ClusterRun {
     this.context = context;
     this.recorder = recorder;
     this.earlier = earlier;
-    group = cluster.addGroup(Replica.ROOT_DIRECTORY);
+    group = cluster.addFirstGroup();
     paddingIndex = earlier == null ? new PaddingIndex(context) : earlier.paddingIndex;
-    paddingIndex.observeTrace(group.getTrace());
-    FullDiskCheck.attachToRun(context, group);
-    PromotionCheck.attachToRun(context, group);
-    clients = new Clients(context, group);
+    boolean hosted = context.scenario().settings().hasSeveralGroups();
+    if (!hosted) {
+      FullDiskCheck.attachToRun(context, group);
+    } else if (context.getWorkload() != null) {
+      throw new IllegalStateException("a workload needs cluster.groups: 1");
+    }
+    clients = attachGroup(group);
     if (earlier != null) {
       clients.continueCallIds(earlier.clients);
     }
@@ -56,14 +60,29 @@ final class ClusterRun {
     runner = new StepRunner(context, group, clients, recorder, restoreSteps);
     replay =
         context.getWorkload() == null ? null : new ReplayCheck(context, group, clients, recorder);
+    groupSteps = hosted ? new GroupSteps(context, recorder, runner, this::attachGroup) : null;
+  }
+
+  /** Attaches the checks that every group has, and returns its clients. */
+  private Clients attachGroup(ConsensusGroup added) {
+    paddingIndex.observeTrace(added.getTrace());
+    PromotionCheck.attachToRun(added.getContext(), added);
+    return new Clients(added.getContext(), added);
   }
 
   void startNodes() {
-    group.getCluster().startNewNodes(context.scenario().settings().getInitialVoters());
+    group.startReplicas(context.scenario().settings().getInitialVoters());
+    if (groupSteps != null) {
+      groupSteps.createInitialGroups();
+    }
   }
 
   /** Runs {@code step}, and returns the part that the next step belongs to. */
   ClusterRun runStep(Step step, int stepIndex) {
+    if (groupSteps != null) {
+      groupSteps.runStep(step, stepIndex);
+      return this;
+    }
     runner.runStep(step, stepIndex);
     ClusterRestore restore = restoreSteps.getRestore();
     if (restore == null || context.queue().isHalted()) {

@@ -155,4 +155,14 @@ public abstract class ForwardingTarget implements Target {
   public @Nullable BackupTools getBackupTools() {
     return delegate.getBackupTools();
   }
+
+  @Override
+  public boolean hostsGroups() {
+    return delegate.hostsGroups();
+  }
+
+  @Override
+  public GroupHost startHost(GroupHost.Environment environment) throws IOException {
+    return delegate.startHost(environment);
+  }
 }

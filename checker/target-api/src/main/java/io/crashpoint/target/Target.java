@@ -45,4 +45,18 @@ public interface Target extends TargetDeclarations {
   default TargetClient openClient(ProcessEnvironment environment, int node) throws Exception {
     throw new UnsupportedOperationException("the adapter does not implement openClient");
   }
+
+  /** Returns whether one process can hold several consensus groups, through {@link #startHost}. */
+  default boolean hostsGroups() {
+    return false;
+  }
+
+  /**
+   * Starts a process in a run with several groups, in place of {@link #formatNode} and {@link
+   * #startNode}. It opens every replica that its disk has before it returns; their recovery may
+   * continue on executors.
+   */
+  default GroupHost startHost(GroupHost.Environment environment) throws IOException {
+    throw new UnsupportedOperationException("the adapter does not implement startHost");
+  }
 }

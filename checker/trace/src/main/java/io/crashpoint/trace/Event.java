@@ -77,7 +77,11 @@ public sealed interface Event {
     /** A workload's result differs from the replay's, or a retry had another effect or result. */
     WRONG_RESULT,
     /** A workload's own check of its state or of a result failed. */
-    INVARIANT_VIOLATED;
+    INVARIANT_VIOLATED,
+    /** A host restarted without a replica that it had created and was not asked to delete. */
+    GROUP_LOST,
+    /** A host opened a replica that it had deleted, or a new one that had commands. */
+    GROUP_RETURNED;
 
     /** Returns whether a fault or a mask can make such a failure legal. */
     public boolean isExemptible() {
@@ -88,6 +92,8 @@ public sealed interface Event {
           && this != REMOVED_MEMBER
           && this != ACTIVE_AFTER_STOP
           && this != TOOL_FAILED
+          && this != GROUP_LOST
+          && this != GROUP_RETURNED
           && this != BACKUP_LOST;
     }
   }

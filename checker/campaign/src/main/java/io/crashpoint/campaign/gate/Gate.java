@@ -3,7 +3,7 @@ package io.crashpoint.campaign.gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.generation.LibrarySettings;
+import io.crashpoint.scenario.config.LibrarySettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

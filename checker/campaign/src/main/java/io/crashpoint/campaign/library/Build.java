@@ -10,10 +10,12 @@ import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.trace.EventSink;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * The build under test, loaded.
@@ -44,9 +46,14 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
   }
 
   public Evidence collectEvidence(Scenario scenario, EventSink sink) {
+    return collectEvidence(scenario, sink, trace -> sink);
+  }
+
+  public Evidence collectEvidence(
+      Scenario scenario, EventSink sink, Function<GroupTrace, EventSink> sinksByGroup) {
     return WatchedTask.callWatched(
         "the run with scenario seed " + scenario.seed(),
-        () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink));
+        () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink, sinksByGroup));
   }
 
   /** Replays the violating run of {@code evidence}, and returns its causes. */

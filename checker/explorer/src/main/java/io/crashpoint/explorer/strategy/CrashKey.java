@@ -6,22 +6,46 @@ import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.simulator.application.WorkloadObligation;
+import io.crashpoint.simulator.fault.HostObligation;
+import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
+import java.util.Comparator;
+import java.util.List;
 
 /** All that the recovery after a crash, and its check, depend on. */
 record CrashKey(Disk disk, Promises promises) {
   record Disk(FaultKind kind, long fingerprint) {}
 
   record Promises(
-      int node, Entry owed, Entry acknowledged, Vote vote, WorkloadObligation workload) {
+      int node,
+      Entry owed,
+      Entry acknowledged,
+      Vote vote,
+      WorkloadObligation workload,
+      List<ExpectedReplica> replicas,
+      List<Promises> groups) {
     static Promises create(CapturedCrashPoint point) {
-      RecoveryObligation obligation = point.obligation();
+      HostObligation host = point.host();
+      List<Promises> groups =
+          host == null
+              ? List.of()
+              : host.groups().stream()
+                  .sorted(Comparator.comparingInt(HostObligation.Group::number))
+                  .map(group -> create(point, group.obligation(), List.of()))
+                  .toList();
+      return create(point, point.obligation(), groups);
+    }
+
+    private static Promises create(
+        CapturedCrashPoint point, RecoveryObligation obligation, List<Promises> groups) {
       return new Promises(
           obligation.node,
           obligation.owed,
           obligation.acknowledged,
           obligation.vote,
-          point.workload());
+          point.workload(),
+          point.nextSetup().replicas(),
+          groups);
     }
   }
 

@@ -56,6 +56,10 @@ final class SecondCrashFilter {
    */
   void addFirstCrash(
       CapturedCrashPoint point, InjectedFault crash, @Nullable RecoveredState clusterState) {
+    // An outcome has one state, so the cluster runs every second crash of a host.
+    if (point.host() != null) {
+      return;
+    }
     DiskImage image = createImage(crash.disk(), crash.effect());
     findOutcome(point, crash.effect(), image)
         .filter(outcome -> outcome.state().equals(clusterState))
@@ -123,8 +127,7 @@ final class SecondCrashFilter {
       CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
     NodeSetup setup = point.nextSetup();
     return IsolatedNode.probeRecovery(
-        setup.target(),
-        setup.scenario(),
+        setup,
         point.address().node(),
         image,
         point.roles(),

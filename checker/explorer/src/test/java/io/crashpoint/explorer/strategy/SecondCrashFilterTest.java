@@ -88,7 +88,8 @@ class SecondCrashFilterTest {
                   point.validator(),
                   point.workload(),
                   point.nextSetup(),
-                  point.time()),
+                  point.time(),
+                  point.host()),
               new RunPosition(0, 0));
         });
     strategy.onFault(createFirstCrash());
@@ -169,7 +170,8 @@ class SecondCrashFilterTest {
         new WorkloadObligation(point.workload().history(), 1, flushedIndex),
         point.storageSiteIndex(),
         point.nextSetup(),
-        point.time());
+        point.time(),
+        point.host());
   }
 
   @Test

@@ -108,6 +108,8 @@ public enum Precondition {
   CHANGE_BESIDE_LEARNER(
       Rule.UNREQUESTED_REMOVAL, "a saved voter change beside a learner that no request removed"),
   LEARNER_REQUEST_FOR_VOTER(Rule.UNREQUESTED_REMOVAL, "a request to add a voter as a learner"),
+  RESTART_AFTER_CREATION(Rule.GROUP_LOST, "a restart of a host that had created a replica"),
+  RESTART_AFTER_DELETION(Rule.GROUP_RETURNED, "a restart of a host that had deleted a replica"),
   SAVED_BACKUP(Rule.BACKUP_LOST, "a power loss after a saved backup"),
   TOOL_CALL(Rule.BACKUP_TOOL_FAILED, "a call of a backup tool without a fault"),
   FAULT_CYCLE(Rule.RESOURCE_LEAK, "a repeated fault cycle"),

@@ -237,6 +237,8 @@ public final class LifecycleRules {
       case ACTIVE_AFTER_STOP -> SubCase.ACTIVE_AFTER_STOP;
       case TOOL_FAILED -> SubCase.TOOL_FAILED;
       case BACKUP_LOST -> SubCase.BACKUP_LOST;
+      case GROUP_LOST -> SubCase.GROUP_LOST;
+      case GROUP_RETURNED -> SubCase.GROUP_RETURNED;
     };
   }
 }

@@ -6,12 +6,14 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +42,18 @@ public record Evidence(
   /** Runs {@code scenario} once; {@code sink} receives its whole trace. */
   public static Evidence collectEvidence(
       LoadedTarget target, List<Path> libraryJars, Scenario scenario, EventSink sink) {
+    return collectEvidence(target, libraryJars, scenario, sink, trace -> sink);
+  }
+
+  /** In a run with several groups, each trace goes to its own sink, and none to {@code sink}. */
+  public static Evidence collectEvidence(
+      LoadedTarget target,
+      List<Path> libraryJars,
+      Scenario scenario,
+      EventSink sink,
+      Function<GroupTrace, EventSink> sinksByGroup) {
     EvidenceRecorder recorder =
-        new EvidenceRecorder(new SourceLookup(target, libraryJars), scenario, sink);
+        new EvidenceRecorder(new SourceLookup(target, libraryJars), scenario, sink, sinksByGroup);
     return recorder.createEvidence(Simulation.runScenario(target, scenario, recorder));
   }
 

@@ -11,6 +11,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.EventSink;
@@ -23,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +42,18 @@ final class EvidenceRecorder implements RunListener {
 
   private record NodeFile(int node, String path) {}
 
+  /** {@code groupName} is empty for an event of a whole process. */
+  private record GroupEvent(String groupName, Evidence.TimedEvent event) {}
+
   private final SourceLookup sources;
   private final Scenario scenario;
   private final EventSink sink;
+  private final Function<GroupTrace, EventSink> sinksByGroup;
   private final Map<Integer, ArrayDeque<CapturedCall>> mutationsByNode = new HashMap<>();
   private final Map<NodeFile, CapturedCall> lastWrites = new HashMap<>();
   private final Set<Integer> recoveredNodes = new HashSet<>();
   private final List<FaultEvidence> faults = new ArrayList<>();
-  private final ArrayDeque<Evidence.TimedEvent> events = new ArrayDeque<>();
+  private final ArrayDeque<GroupEvent> events = new ArrayDeque<>();
   private final LibraryLog log = new LibraryLog();
   private @Nullable CapturedCall pendingCall;
   private @Nullable TraceValidator validator;
@@ -55,11 +61,17 @@ final class EvidenceRecorder implements RunListener {
   private DiskRequirement earlierRequirement = DiskRequirement.NONE;
   private int earlierFaultCount;
   private int stepIndex;
+  private String groupName = "";
 
-  EvidenceRecorder(SourceLookup sources, Scenario scenario, EventSink sink) {
+  EvidenceRecorder(
+      SourceLookup sources,
+      Scenario scenario,
+      EventSink sink,
+      Function<GroupTrace, EventSink> sinksByGroup) {
     this.sources = sources;
     this.scenario = scenario;
     this.sink = sink;
+    this.sinksByGroup = sinksByGroup;
   }
 
   @Override
@@ -105,7 +117,12 @@ final class EvidenceRecorder implements RunListener {
 
   @Override
   public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
-    recoveredNodes.add(node);
+    // Of a host's several recoveries and views, only the violating one belongs to the finding.
+    if (!scenario.settings().hasSeveralGroups()) {
+      recoveredNodes.add(node);
+    } else if (check.violation() == null) {
+      return;
+    }
     faults.replaceAll(
         fault ->
             fault.fault().node() == node && fault.recovered() == null
@@ -114,8 +131,18 @@ final class EvidenceRecorder implements RunListener {
   }
 
   @Override
+  public void onGroupEvent(
+      GroupTrace trace, int node, int incarnation, long sequence, Event event) {
+    sinksByGroup.apply(trace).accept(node, incarnation, sequence, event);
+    groupName = trace.getName();
+    validator = trace.getValidator();
+  }
+
+  @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
-    sink.accept(node, incarnation, sequence, event);
+    if (!scenario.settings().hasSeveralGroups()) {
+      sink.accept(node, incarnation, sequence, event);
+    }
     if (event instanceof Event.Started) {
       getMutations(node).clear();
       recoveredNodes.remove(node);
@@ -133,8 +160,19 @@ final class EvidenceRecorder implements RunListener {
     }
     if (violated || !isIdleEvent(event)) {
       appendBounded(
-          events, new Evidence.TimedEvent(timeMicros, stepIndex, node, event), MAX_EVENT_COUNT);
+          events,
+          new GroupEvent(
+              isProcessEvent(event) ? "" : groupName,
+              new Evidence.TimedEvent(timeMicros, stepIndex, node, event)),
+          MAX_EVENT_COUNT);
     }
+  }
+
+  private static boolean isProcessEvent(Event event) {
+    return event instanceof Event.StorageCalled
+        || event instanceof Event.Started
+        || event instanceof Event.Crashed
+        || event instanceof Event.Failed;
   }
 
   /** How a library handles an I/O error shows in the calls after it. */
@@ -161,7 +199,15 @@ final class EvidenceRecorder implements RunListener {
         List.copyOf(faults),
         earlierFaultCount + faults.size(),
         violation == null ? DiskRequirement.NONE : computeDiskRequirement(),
-        List.copyOf(events),
+        events.stream()
+            .filter(
+                each ->
+                    each.groupName().isEmpty()
+                        || violation == null
+                        || violation.groupName().isEmpty()
+                        || violation.groupName().equals(each.groupName()))
+            .map(GroupEvent::event)
+            .toList(),
         violationFrames,
         log,
         lastCall == null ? null : resolveCall(lastCall));

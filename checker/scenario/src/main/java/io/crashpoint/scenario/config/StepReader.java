@@ -83,6 +83,10 @@ final class StepReader {
             || change.to().minus(change.without()).isEmpty())) {
       throw entry.createError("expected the names of the new voters");
     }
+    if (step instanceof Step.MoveReplica move
+        && (move.from().all() || move.from().isEmpty() || !isNamedOnly(move.to()))) {
+      throw entry.createError("expected a node or leader as from, and the name of a node as to");
+    }
     return step;
   }
 

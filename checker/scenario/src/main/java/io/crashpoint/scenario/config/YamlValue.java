@@ -1,5 +1,6 @@
 package io.crashpoint.scenario.config;
 
+import io.crashpoint.scenario.setting.Groups;
 import io.crashpoint.scenario.setting.ValueType;
 import java.util.Collections;
 import java.util.HashMap;
@@ -199,10 +200,10 @@ record YamlValue(String fileName, int line, String key, Node node) {
     return getText();
   }
 
-  /** Returns the value as {@code type}; a set of nodes may be written as a list. */
+  /** Returns the value as {@code type}; a set of nodes or groups may be written as a list. */
   <T> T getValue(ValueType<T> type) {
     String text =
-        type.equals(ValueType.NODES)
+        type.equals(ValueType.NODES) || type.equals(Groups.TYPE)
             ? getElements().stream().map(YamlValue::getText).collect(Collectors.joining(","))
             : getText();
     try {

@@ -2,8 +2,10 @@ package io.crashpoint.scenario.generation;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.LibrarySettings;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.groups.GroupSupport;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.FaultSettings;
@@ -78,6 +80,7 @@ record ResolvedProfile(
    */
   static List<ResolvedProfile> resolveAll(
       Profile profile, Target target, List<Target> earlierTargets) {
+    GroupSupport.checkProfile(profile, target);
     long number = Collections.max(profile.getChoices(ClusterSettings.UPGRADE_FROM));
     if (number > earlierTargets.size()) {
       throw new ConfigException(

@@ -1,6 +1,7 @@
 package io.crashpoint.scenario.generation;
 
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.LibrarySettings;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.FaultKind;

@@ -4,6 +4,7 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.RARELY;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.SOMETIMES;
 import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 
+import io.crashpoint.scenario.config.LibrarySettings;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.distribution.SizeDistribution;

@@ -50,5 +50,12 @@ public final class ClusterSettings {
           "0",
           "The number of the `--upgrade-from` build on which nodes start, or 0. Generated scenarios default to each of them in half of the runs.");
 
+  public static final Setting<Long> GROUPS =
+      GROUP.declareSetting(
+          "cluster.groups",
+          createInteger(1, Groups.MAX_GROUP_COUNT),
+          "1",
+          "Initial consensus groups, numbered from 0. They share each node's process and disk.");
+
   private ClusterSettings() {}
 }

@@ -32,7 +32,7 @@ public final class Settings {
   private final long[] numbers;
 
   /**
-   * What distinguishes a restored cluster from the first one of its run.
+   * What distinguishes a restored cluster, or a created group, from the first one of its run.
    *
    * @param voters the {@link NodeSet} of its initial voters
    */
@@ -92,6 +92,11 @@ public final class Settings {
   /** Returns the model of a crash of {@code kind}: only a power loss loses unsynced data. */
   public DiskModel getDiskModel(FaultKind kind) {
     return kind == FaultKind.POWER_LOSS ? getDiskModel() : DiskModel.PROCESS;
+  }
+
+  /** Returns whether each node runs a host of groups, and not one replica. */
+  public boolean hasSeveralGroups() {
+    return getLong(ClusterSettings.GROUPS) > 1;
   }
 
   public int getNodeCount() {

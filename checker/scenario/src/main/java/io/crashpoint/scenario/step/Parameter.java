@@ -2,6 +2,7 @@ package io.crashpoint.scenario.step;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Groups;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.target.StateMachineCall;
@@ -81,6 +82,13 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
   public static final Parameter<Boolean> MIXED = new Parameter<>("mixed", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> TRUNCATED =
       new Parameter<>("truncated", ValueType.BOOLEAN, false);
+  public static final Parameter<Groups> GROUPS =
+      new Parameter<>("groups", Groups.TYPE, Groups.FIRST);
+
+  /** Group 0 always exists. */
+  public static final Parameter<Long> GROUP =
+      new Parameter<>("group", ValueType.createInteger(1, Groups.MAX_GROUP_COUNT - 1), 1L);
+
   public static final Parameter<Long> FREE_BYTES =
       new Parameter<>("free_bytes", ValueType.createSize(0, 1L << 40), 0L);
   public static final Parameter<Long> FREE_COUNT =

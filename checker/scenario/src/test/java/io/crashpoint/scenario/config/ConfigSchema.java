@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Groups;
 import io.crashpoint.scenario.setting.Quantity;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
@@ -154,6 +155,8 @@ final class ConfigSchema {
               .collect(Collectors.joining("|", "^[0-9_.]+ ?(", ")$")));
     } else if (type.equals(ValueType.NODES)) {
       node.putArray("type").add("string").add("array");
+    } else if (type.equals(Groups.TYPE)) {
+      node.putArray("type").add("integer").add("string").add("array");
     } else {
       node.put("type", "string");
     }

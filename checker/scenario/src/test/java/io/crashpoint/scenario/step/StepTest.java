@@ -7,6 +7,7 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.setting.Durations;
 import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Groups;
 import io.crashpoint.scenario.setting.Nodes;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,6 +23,10 @@ class StepTest {
     Step step =
         action.createStep(
             Map.of(
+                Parameter.FROM,
+                Nodes.LEADER,
+                Parameter.GROUPS,
+                new Groups(0b1010),
                 Parameter.TO,
                 Nodes.createRange(2),
                 Parameter.NODES,

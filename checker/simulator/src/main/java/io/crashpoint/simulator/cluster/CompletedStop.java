@@ -37,7 +37,7 @@ final class CompletedStop {
 
   /** Runs after the task that completed the stop. The process exits after {@code lingerMicros}. */
   void checkCompletion(long lingerMicros) {
-    String pendingRequest = process.getPendingRequests().describeOldest();
+    String pendingRequest = process.describePendingRequest();
     if (pendingRequest != null) {
       reportFailure(
           Event.FailureKind.STALLED, pendingRequest + " before its stop ended", pendingRequest);

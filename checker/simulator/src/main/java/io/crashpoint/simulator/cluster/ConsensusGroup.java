@@ -3,6 +3,7 @@ package io.crashpoint.simulator.cluster;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.GroupTrace;
@@ -13,6 +14,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -34,19 +36,84 @@ public final class ConsensusGroup {
   private @Nullable ClusterNode leader;
   private long highestLeaderTerm;
   private long electionMicros;
+  private final int number;
+  private boolean deleted;
 
-  ConsensusGroup(RunContext context, Cluster cluster, Recorder recorder, String directoryName) {
+  /** {@code context} gives the group its initial voters and its generation. */
+  ConsensusGroup(RunContext context, Cluster cluster, Recorder recorder, int number) {
+    this.number = number;
     this.context = context;
     this.cluster = cluster;
     this.recorder = recorder;
-    trace = recorder.addGroupTrace();
+    trace = recorder.addGroupTrace(context, number);
     nodes = cluster.getNodes();
     for (ClusterNode node : nodes) {
-      GroupMember member = new GroupMember(context, this, node, directoryName);
+      GroupMember member = new GroupMember(context, this, node);
       members.add(member);
-      node.addMember(member);
+      node.getReplicas().addMember(member);
     }
     membershipRequests = new MembershipRequests(context, this);
+  }
+
+  /** Starts those of the {@link NodeSet} {@code nodeSet} that lack a replica of this group. */
+  public void startReplicas(long nodeSet) {
+    forEachHost(nodeSet, HostedReplicas::requestCreation);
+    cluster.startNewNodes(nodeSet);
+  }
+
+  /** Asks the hosts on the {@link NodeSet} {@code nodeSet} to delete their replicas. */
+  public void deleteReplicas(long nodeSet) {
+    forEachHost(nodeSet, HostedReplicas::requestDeletion);
+  }
+
+  public void deleteGroup() {
+    deleted = true;
+    deleteReplicas(resolveNodes(Nodes.ALL));
+  }
+
+  private void forEachHost(long nodeSet, BiConsumer<HostedReplicas, GroupMember> action) {
+    for (ClusterNode node : nodes) {
+      if (NodeSet.contains(nodeSet, node.getId())
+          && node.getReplicas() instanceof HostedReplicas host) {
+        action.accept(host, getMember(node));
+      }
+    }
+  }
+
+  /** Returns whether {@code node} has a replica of this group, or has been asked to create one. */
+  public boolean hasReplica(ClusterNode node) {
+    return node.getReplicas() instanceof HostedReplicas host
+        ? host.isRequested(getMember(node))
+        : node.wasStarted();
+  }
+
+  /**
+   * Returns whether the host on {@code node} has yet to create or delete a replica of this number.
+   */
+  public boolean hasPendingRequest(ClusterNode node) {
+    return node.getReplicas() instanceof HostedReplicas host && !host.isFinished(number);
+  }
+
+  public boolean isDeleted() {
+    return deleted;
+  }
+
+  public int getNumber() {
+    return number;
+  }
+
+  /** Returns how many earlier groups had this number. */
+  int getGeneration() {
+    return context.scenario().settings().getClusterNumber();
+  }
+
+  Settings.Restore getOrigin() {
+    return new Settings.Restore(getGeneration(), context.scenario().settings().getInitialVoters());
+  }
+
+  /** Returns the run with this group's initial voters. */
+  public RunContext getContext() {
+    return context;
   }
 
   public Cluster getCluster() {

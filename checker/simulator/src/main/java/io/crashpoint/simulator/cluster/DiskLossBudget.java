@@ -50,11 +50,11 @@ final class DiskLossBudget {
   }
 
   void recordCopy(ClusterNode node) {
-    NodeView view = node.getFirstValidator().getNodeView(node.getId());
+    NodeView view = node.getLatestValidator().getNodeView(node.getId());
     boolean known =
         context.getClaimLevel() == ClaimLevel.LOG
             && cluster.getGroups().size() == 1
-            && node.getFirstValidator().isServing(node.getId())
+            && node.getLatestValidator().isServing(node.getId())
             && view.configurationIndex() <= Math.min(view.commitIndex(), view.durableIndex());
     copyIndexesByNode.put(node.getId(), known ? view.configurationIndex() : 0);
   }
@@ -73,7 +73,7 @@ final class DiskLossBudget {
     if (refusal == null) {
       lostNodes = nodes;
       missedIndexesByNode.put(
-          node, cluster.getNode(node).getFirstValidator().getLastSavedCommandIndex());
+          node, cluster.getNode(node).getLatestValidator().getLastSavedCommandIndex());
       oldestCopyIndex = copyIndex;
     }
     return refusal;

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.simulator.application.Observation;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
@@ -12,6 +13,7 @@ import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
+import io.crashpoint.trace.RecoveredState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,25 +22,80 @@ final class GroupMember implements ReplicaHost {
   private final ClaimLevel claimLevel;
   private final ConsensusGroup group;
   private final ClusterNode node;
-  private final String directoryName;
+  private final @Nullable HostedReplicas host;
   private final GroupTrace[] traces;
   private PhaseTracker phases;
   private @Nullable Replica replica;
   private long savedSnapshotCount;
 
-  GroupMember(RunContext context, ConsensusGroup group, ClusterNode node, String directoryName) {
+  /** The id of the first message after the host last deleted this replica, or 0. */
+  private long deletionMessageId;
+
+  /** Whether the group's trace shows a start since then. */
+  private boolean started;
+
+  /** Whether it shows a finished recovery since then. */
+  private boolean recovered;
+
+  GroupMember(RunContext context, ConsensusGroup group, ClusterNode node) {
     claimLevel = context.getClaimLevel();
     this.group = group;
     this.node = node;
-    this.directoryName = directoryName;
+    host = node.getReplicas() instanceof HostedReplicas hosted ? hosted : null;
     traces = new GroupTrace[] {group.getTrace()};
     phases = new PhaseTracker(claimLevel);
   }
 
   /** Adds this member's replica to {@code incarnation}, without starting its library. */
-  void createReplica(Incarnation incarnation) {
+  void createReplica(RunContext context, Incarnation incarnation) {
     phases = new PhaseTracker(claimLevel);
-    replica = incarnation.addReplica(this, directoryName);
+    replica = incarnation.addReplica(context, this);
+  }
+
+  /** Stops observing the replica, whose library may still run. */
+  void detachReplica() {
+    phases = new PhaseTracker(claimLevel);
+    if (replica != null) {
+      replica.detachFromGroup();
+    }
+    if (group.getLeader() == node) {
+      group.updateLeader();
+    }
+  }
+
+  /** Records that a host opens the replica that it is creating; returns the origin of its data. */
+  Event.DiskOrigin recordStart() {
+    boolean replaced = wasDeleted() && !started;
+    started = true;
+    return replaced ? Event.DiskOrigin.REPLACED : Event.DiskOrigin.RETAINED;
+  }
+
+  /** A replica that has never run leaves no memory in its peers, so its deletion does not count. */
+  void recordDeletion(long nextMessageId) {
+    if (started) {
+      deletionMessageId = nextMessageId;
+      recovered = false;
+      started = false;
+    }
+  }
+
+  boolean hasRun() {
+    return started;
+  }
+
+  boolean wasDeleted() {
+    return deletionMessageId > 0;
+  }
+
+  boolean wasDeletedAfter(long messageId) {
+    return deletionMessageId > messageId;
+  }
+
+  /** Records that a message has arrived for the replica. */
+  void recordInput() {
+    if (findReplica() != null && !phases.isRecovered()) {
+      group.getValidator().recordPrecondition(Precondition.INPUT_IN_RECOVERY);
+    }
   }
 
   /** Returns the replica of the latest incarnation, which may have ended. */
@@ -66,6 +123,12 @@ final class GroupMember implements ReplicaHost {
     if (event instanceof Event.Applied) {
       node.getErrors().recordApply();
     }
+    if (host != null) {
+      host.setLatestMember(this);
+      if (event instanceof Event.Recovered recovery && !checkNewReplica(host, recovery.state())) {
+        return;
+      }
+    }
     node.recordEvent(traces, event);
     phases.recordEvent(event);
     cluster.getDiskFaults().handleEvent(node.getId(), event);
@@ -76,10 +139,31 @@ final class GroupMember implements ReplicaHost {
     }
   }
 
+  /**
+   * A model accepts any first state as formatted, but only a deleted replica can have left
+   * commands.
+   */
+  private boolean checkNewReplica(HostedReplicas owner, RecoveredState state) {
+    boolean inherited =
+        !recovered
+            && (state.state().lastCommandIndex() > 0
+                || state.entries().stream().anyMatch(entry -> entry.commandHash() != 0));
+    recovered = true;
+    if (inherited) {
+      String problem = "a new replica started with the commands of another";
+      owner.reportViolation(
+          group.getNumber(), Event.FailureKind.GROUP_RETURNED, new FailureCause(problem, problem));
+    }
+    return !inherited;
+  }
+
   @Override
   public void sendMessage(int receiver, Object payload, Message message, long departureMicros) {
     node.getExits().recordAction("sent a message");
-    node.getTransport().sendMessage(this, receiver, payload, message, departureMicros);
+    // A replica that is being deleted is not judged, so it must not affect one that is.
+    if (findReplica() != null || group.isDeleted()) {
+      node.getTransport().sendMessage(this, receiver, payload, message, departureMicros);
+    }
   }
 
   @Override
@@ -96,8 +180,8 @@ final class GroupMember implements ReplicaHost {
     return group;
   }
 
-  String getDirectoryName() {
-    return directoryName;
+  GroupTrace[] getTraces() {
+    return traces;
   }
 
   PhaseTracker getPhases() {

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
@@ -37,6 +38,10 @@ public final class MembershipRequests {
   private long possibleVoters;
 
   private long savedVoters;
+
+  /** The nodes that a request may still make voters. */
+  private long pendingVoters;
+
   private ObjLongConsumer<ClusterNode> voterRequestListener = (leader, voters) -> {};
 
   MembershipRequests(RunContext context, ConsensusGroup group) {
@@ -77,6 +82,7 @@ public final class MembershipRequests {
       return;
     }
     getBudget().recordRequest(voters);
+    pendingVoters = (pendingVoters | voters) & ~group.getSavedVoters();
     voterRequestListener.accept(leader, voters);
     requiredVoters &= voters;
     unaffectedSpares &= ~voters;
@@ -91,6 +97,32 @@ public final class MembershipRequests {
    */
   public boolean isQuorumOfAnyOutcome(long nodes) {
     return Long.bitCount(permanentVoters & nodes) > Long.bitCount(possibleVoters & ~nodes);
+  }
+
+  /**
+   * Returns why a careful operator would not yet delete the replicas on {@code nodes}, or null. A
+   * peer that still counts one of them as a voter could form a quorum with its empty successor.
+   */
+  public @Nullable String findDeletionRefusal(long nodes) {
+    TraceValidator validator = group.getValidator();
+    Configuration saved = validator.getSavedConfiguration();
+    long members = saved.voters() | saved.outgoingVoters() | saved.learners();
+    if (members == 0 || (nodes & members) != 0) {
+      return "the saved configuration " + saved + " had not removed " + NodeSet.formatNodes(nodes);
+    }
+    if ((nodes & pendingVoters) != 0) {
+      return "a requested voter change may still add " + NodeSet.formatNodes(nodes & pendingVoters);
+    }
+    for (ClusterNode peer : group.getCluster().getNodes()) {
+      Configuration known = validator.getNodeView(peer.getId()).configuration();
+      long voters = known.voters() | known.outgoingVoters();
+      if ((voters & nodes) != 0
+          && NodeSet.contains(voters & ~nodes, peer.getId())
+          && group.hasReplica(peer)) {
+        return NodeSet.formatNode(peer.getId()) + " still had the configuration " + known;
+      }
+    }
+    return null;
   }
 
   public void addLearner(ClusterNode leader, int node) {

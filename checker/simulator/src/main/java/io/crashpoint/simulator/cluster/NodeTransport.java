@@ -3,6 +3,7 @@ package io.crashpoint.simulator.cluster;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.simulator.deployment.BuildPayload;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.node.Replica;
@@ -33,7 +34,9 @@ final class NodeTransport {
   void sendMessage(
       GroupMember sender, int receiver, Object payload, Message message, long departureMicros) {
     long messageId = network.createMessageId();
-    sender.recordEvent(new Event.MessageSent(messageId, receiver, message));
+    if (!sender.getGroup().isDeleted()) {
+      sender.recordEvent(new Event.MessageSent(messageId, receiver, message));
+    }
     Object sent =
         upgrading || encoded ? new BuildPayload(node.getRunningTarget(), payload) : payload;
 
@@ -74,7 +77,8 @@ final class NodeTransport {
         });
   }
 
-  private Object convertPayload(Object payload) {
+  /** Must be called in a task of the receiver. */
+  Object convertPayload(Object payload) {
     if (payload instanceof BuildPayload tagged) {
       Target receiver = node.getRunningTarget();
       recorder.getStatistics().noteSituation(Situation.MIXED_BUILDS, tagged.sender() != receiver);

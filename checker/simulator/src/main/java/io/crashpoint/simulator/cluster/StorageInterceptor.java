@@ -16,6 +16,7 @@ import io.crashpoint.simulator.fault.CallCounter;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FaultInjector;
 import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.fault.HostObligation;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
@@ -23,6 +24,7 @@ import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ final class StorageInterceptor {
   private List<Mask> masks;
   private @Nullable FaultKind previousFault;
   private final RunContext context;
+  private final Supplier<@Nullable HostObligation> hostObligation;
   private InjectedErrors errors;
 
   private Loss lossAtStop = Loss.NONE;
@@ -48,6 +51,7 @@ final class StorageInterceptor {
     this.recorder = recorder;
     this.nodeId = nodeId;
     roles = cluster.getFileRoles();
+    hostObligation = () -> cluster.getNode(nodeId).getReplicas().captureObligation();
     masks = context.scenario().masks();
     errors = new InjectedErrors(context);
   }
@@ -88,13 +92,14 @@ final class StorageInterceptor {
                 injection != null,
                 incarnation.getDisk(),
                 roles,
-                cluster.getNode(nodeId).getFirstValidator(),
+                cluster.getNode(nodeId).getLatestValidator(),
                 cluster.getNode(nodeId).getWorkloadObligation(),
                 cluster.getNode(nodeId).getDeployment().getSetup(),
                 new NodeTime(
                     address.incarnation(),
                     context.queue().getNowMicros(),
-                    incarnation.getWallClockOffsetMillis())),
+                    incarnation.getWallClockOffsetMillis()),
+                hostObligation),
             injection != null);
     if (chosen != null) {
       injection = new FaultInjector.Injection(chosen, -1);

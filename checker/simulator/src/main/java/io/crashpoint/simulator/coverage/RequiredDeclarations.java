@@ -56,6 +56,7 @@ final class RequiredDeclarations {
           FOREIGN_DIRECTORY,
           REQUESTED_BACKUP ->
           workloads.isEmpty() && !target.hasClients();
+      case RESTART_AFTER_CREATION, RESTART_AFTER_DELETION -> target.hostsGroups();
       case FOREIGN_TERM -> workloads.isEmpty() && !target.hasClients() && !target.usesSockets();
       default -> true;
     };

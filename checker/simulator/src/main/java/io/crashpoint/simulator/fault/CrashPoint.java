@@ -9,6 +9,7 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  *     null for nothing
  * @param allFaultsInjected whether every addressed fault of the scenario lies before this point
  * @param faultDue whether the scenario injects a fault at this call
+ * @param validator with several groups, that of the node's latest event
  * @param nextSetup what the node would restart with
+ * @param host captures what a host of several groups must recover; null for one group
  */
 public record CrashPoint(
     CallAddress address,
@@ -36,7 +39,8 @@ public record CrashPoint(
     TraceValidator validator,
     WorkloadObligation workload,
     NodeSetup nextSetup,
-    NodeTime time) {
+    NodeTime time,
+    Supplier<@Nullable HostObligation> host) {
 
   /** Returns whether {@code effect} can happen at this call, and so replays from its address. */
   public boolean canInject(FaultEffect effect) {

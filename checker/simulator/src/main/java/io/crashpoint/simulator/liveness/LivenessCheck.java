@@ -8,6 +8,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.PendingRequests;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
@@ -76,6 +77,7 @@ public final class LivenessCheck {
     // Damaged data may legally stop or stall its node, so all nodes are then awaited only briefly.
     boolean corrupted = cluster.isAnyNodeCorrupted();
     long bound = corrupted ? context.getElectionTimeouts(10) : bounds.getBoundMicros();
+    requireHostRequests(bound);
     ClientProcesses processes = clients.getProcesses();
     ClientServiceCheck service =
         processes == null ? null : new ClientServiceCheck(context, group, processes, this);
@@ -134,7 +136,7 @@ public final class LivenessCheck {
         && !stalls.hasLastingStall()
         && ((crashed && findLaggingMember() != null)
             || cluster.getNodes().stream()
-                .filter(node -> node.wasStarted() && group.getAppliedCommandIndex(node) < 0)
+                .filter(node -> node.wasStarted() && (!node.isRunning() || node.isRecovering()))
                 .anyMatch(node -> crashed || (!node.isRunning() && node.hasInjectedError())));
   }
 
@@ -153,24 +155,40 @@ public final class LivenessCheck {
     cluster.getNetwork().getSlowdowns().endAll();
   }
 
+  /** The operator also gives a replica to a member that a delayed request has added. */
+  private void requireHostRequests(long timeoutMicros) {
+    if (context.scenario().settings().hasSeveralGroups()) {
+      group.startReplicas(getMembers(validator));
+      for (ClusterNode node : cluster.getNodes()) {
+        if (node.hasPendingRequest()) {
+          reportStall(
+              progress.waitUntil(() -> !node.hasPendingRequest(), () -> {}, timeoutMicros),
+              node,
+              "the host did not create or delete a replica");
+        }
+      }
+    }
+  }
+
   private void requireCompletion(ClusterNode node, long timeoutMicros) {
-    node.withIncarnation(
-        incarnation -> {
-          PendingRequests requests = incarnation.getPendingRequests();
-          BooleanSupplier completed = requests.createCompletionCondition();
-          BooleanSupplier ended = () -> !incarnation.isAlive() || completed.getAsBoolean();
-          validator.recordPrecondition(Precondition.FINAL_REQUESTS, requests.hasHadRequest());
-          // The writes of the first wait are a load, under which a library need not progress.
-          WaitResult result =
-              progress.judgeAttempt(
-                  () ->
-                      progress.tryUntil(ended, createTrigger(node), timeoutMicros)
-                          || progress.tryUntil(ended, () -> {}, timeoutMicros),
-                  timeoutMicros);
-          if (!result.isCompleted()) {
-            reportStall(result, node, Objects.requireNonNull(requests.describeOldest()));
-          }
-        });
+    Replica replica = group.findReplica(node);
+    if (replica == null) {
+      return;
+    }
+    PendingRequests requests = replica.getPendingRequests();
+    BooleanSupplier completed = requests.createCompletionCondition();
+    BooleanSupplier ended = () -> !replica.isAlive() || completed.getAsBoolean();
+    validator.recordPrecondition(Precondition.FINAL_REQUESTS, requests.hasHadRequest());
+    // The writes of the first wait are a load, under which a library need not progress.
+    WaitResult result =
+        progress.judgeAttempt(
+            () ->
+                progress.tryUntil(ended, createTrigger(node), timeoutMicros)
+                    || progress.tryUntil(ended, () -> {}, timeoutMicros),
+            timeoutMicros);
+    if (!result.isCompleted()) {
+      reportStall(result, node, Objects.requireNonNull(requests.describeOldest()));
+    }
   }
 
   /** Waits for work that {@code node} may defer. */

@@ -6,6 +6,7 @@ import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.node.PendingRequests;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -13,6 +14,7 @@ import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.NodeSet;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,17 +81,15 @@ public final class MajorityCheck {
         || !leader.hasRequestTimeouts()) {
       return;
     }
-    leader.withIncarnation(
-        incarnation -> {
-          BooleanSupplier completed = incarnation.getPendingRequests().createCompletionCondition();
-          requireProgress(
-              () -> group.getLeaderTerm(leader) == 0 || completed.getAsBoolean(),
-              () -> liveness.triggerDeferredRequests(leader),
-              "left a request pending");
-          validator.recordPrecondition(
-              Precondition.MAJORITY_REQUESTS,
-              progressRequired && incarnation.getPendingRequests().hasHadRequest());
-        });
+    PendingRequests requests =
+        Objects.requireNonNull(group.findReplica(leader)).getPendingRequests();
+    BooleanSupplier completed = requests.createCompletionCondition();
+    requireProgress(
+        () -> group.getLeaderTerm(leader) == 0 || completed.getAsBoolean(),
+        () -> liveness.triggerDeferredRequests(leader),
+        "left a request pending");
+    validator.recordPrecondition(
+        Precondition.MAJORITY_REQUESTS, progressRequired && requests.hasHadRequest());
   }
 
   private void requireProgress(BooleanSupplier condition, Runnable request, String problem) {
@@ -123,7 +123,7 @@ public final class MajorityCheck {
             || group.getMembershipRequests().isQuorumOfAnyOutcome(eligibleNodes))
         && isQuorum(eligibleNodes, validator.getSavedConfiguration())
         && cluster.getNodes().stream()
-            .filter(node -> node.isRunning() && !node.isRecovering())
+            .filter(node -> group.getAppliedCommandIndex(node) >= 0)
             .allMatch(
                 node ->
                     isQuorum(eligibleNodes, validator.getNodeView(node.getId()).configuration()));

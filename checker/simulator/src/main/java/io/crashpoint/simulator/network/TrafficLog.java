@@ -12,6 +12,7 @@ public final class TrafficLog {
   private static final int KIND_COUNT = Message.Kind.values().length;
 
   private final int nodeCount;
+  private int groupId;
 
   /** By sender, receiver, kind and success: the virtual time of the last message, or 0. */
   private final long[] sentMicros;
@@ -22,6 +23,9 @@ public final class TrafficLog {
   }
 
   void recordPacket(Packet packet, long timeMicros) {
+    if (packet.groupId() != groupId) {
+      return;
+    }
     Message message = packet.message();
     sentMicros[getIndex(packet.sender(), packet.receiver(), message.kind(), message.success())] =
         timeMicros;
@@ -76,6 +80,11 @@ public final class TrafficLog {
     return Arrays.stream(Message.Kind.values()).anyMatch(replies::hasCarried)
         ? "the leader sends only heartbeats"
         : "heartbeats are unanswered";
+  }
+
+  /** Records only the packets of that group from now on. */
+  public void setGroupId(int observedGroupId) {
+    groupId = observedGroupId;
   }
 
   /** Returns whether any message was sent to {@code receiver} after {@code startMicros}. */

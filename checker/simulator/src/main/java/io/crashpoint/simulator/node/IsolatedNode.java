@@ -21,18 +21,27 @@ import io.crashpoint.simulator.application.WorkloadProblem;
 import io.crashpoint.simulator.fault.CallCounter;
 import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.run.EventQueue;
+import io.crashpoint.simulator.run.ExpectedReplica;
+import io.crashpoint.simulator.run.ExpectedReplica.Presence;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +54,10 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   /** A capture takes memory for each file, and a recovery may make a call for each file. */
   private static final int MAX_POINT_COUNT = 64;
 
+  private static final RecoveredState HOST_STATE =
+      new RecoveredState(
+          0, NodeSet.NO_NODE, null, 1, List.of(), 0, 0, 0, Configuration.EMPTY, StateDigest.EMPTY);
+
   private final Incarnation incarnation;
   private final int incarnationNumber;
   private final FileRoles roles;
@@ -54,6 +67,11 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   private final List<RecoveryPoint> points = new ArrayList<>();
   private final List<Observation> observations = new ArrayList<>();
   private final CallCounter callCounter = new CallCounter();
+  private final Map<Integer, RecoveredState> statesByGroup = new TreeMap<>();
+
+  /** The recoveries that the probe waits for: of each replica, and of a host. */
+  private int pendingCount = 1;
+
   private boolean probing;
   private boolean capturePoints;
   private boolean formatted;
@@ -66,6 +84,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   /**
    * What a recovery did; exactly one of {@code state} and {@code failure} is null.
    *
+   * @param state for a host of several groups, an empty one
+   * @param statesByGroup what such a host recovered, by group number
    * @param failureSite see {@link FailureCause#site}
    * @param repairHash a hash of the kinds and file roles of the recovery's mutating storage calls
    * @param readSet all that the recovery read
@@ -76,6 +96,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
    */
   public record Recovery(
       @Nullable RecoveredState state,
+      Map<Integer, RecoveredState> statesByGroup,
       Event.@Nullable Failed failure,
       String failureSite,
       long repairHash,
@@ -91,7 +112,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       }
       FailureCause cause = FailureCause.create(problem, workload.target(), workload.scenario());
       Event.Failed failed = new Event.Failed(problem.kind(), cause.reason(), false);
-      return new Recovery(null, failed, cause.site(), repairHash, readSet, files, points, workload);
+      return new Recovery(
+          null, Map.of(), failed, cause.site(), repairHash, readSet, files, points, workload);
     }
   }
 
@@ -121,8 +143,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
     incarnation = new Incarnation(context, this, node, incarnationNumber, image);
   }
 
-  /** Returns the formatted disk of a node that has never run, with a replica in each directory. */
-  public static DiskImage formatDisk(RunContext context, int node, List<String> directoryNames) {
+  /** Returns the formatted disk of a node that has never run. */
+  public static DiskImage formatDisk(RunContext context, int node) {
     Target target = context.target().getTarget();
     // Threads block while they format, and the cluster must not run meanwhile.
     boolean blocks = context.target().getThreadMode() == ThreadMode.SIMULATED;
@@ -131,9 +153,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
         new IsolatedNode(ownContext, node, 0, DiskImage.EMPTY, new FileRoles(target));
     formatter.incarnation.submitTask(
         () -> {
-          for (String directoryName : directoryNames) {
-            formatter.incarnation.addReplica(formatter, directoryName).formatDirectory();
-          }
+          formatter.incarnation.addReplica(formatter).formatDirectory();
           formatter.formatted = true;
         });
     BooleanSupplier finished = () -> formatter.formatted || formatter.failure != null;
@@ -170,28 +190,33 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       NodeTime startTime,
       boolean capturePoints) {
     return probeRecovery(
-        RunContext.create(target, scenario, new PagePool(0)),
-        node,
-        image,
-        roles,
-        startTime,
-        capturePoints);
+        new NodeSetup(target, scenario), node, image, roles, startTime, capturePoints);
+  }
+
+  /** Also probes a host of several groups, if {@code setup} lists replicas. */
+  public static Recovery probeRecovery(
+      NodeSetup setup,
+      int node,
+      DiskImage image,
+      FileRoles roles,
+      NodeTime startTime,
+      boolean capturePoints) {
+    RunContext context = RunContext.create(setup.target(), setup.scenario(), new PagePool(0));
+    return probeRecovery(context, setup.replicas(), node, image, roles, startTime, capturePoints);
   }
 
   /** Reports a hang or a stall after a tenth of its usual time, which is no verdict. */
   public static Recovery probeWithShortTimeouts(
-      LoadedTarget target,
-      Scenario scenario,
-      int node,
-      DiskImage image,
-      FileRoles roles,
-      NodeTime startTime) {
-    RunContext context = RunContext.create(target, scenario, new PagePool(0)).withShortTimeouts();
-    return probeRecovery(context, node, image, roles, startTime, /* capturePoints= */ false);
+      NodeSetup setup, int node, DiskImage image, FileRoles roles, NodeTime startTime) {
+    RunContext context =
+        RunContext.create(setup.target(), setup.scenario(), new PagePool(0)).withShortTimeouts();
+    return probeRecovery(
+        context, setup.replicas(), node, image, roles, startTime, /* capturePoints= */ false);
   }
 
   private static Recovery probeRecovery(
       RunContext context,
+      List<ExpectedReplica> replicas,
       int node,
       DiskImage image,
       FileRoles roles,
@@ -204,7 +229,12 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
     probe.wallClockOffsetMillis = startTime.wallClockOffsetMillis();
     probe.capturePoints = capturePoints;
     WorkBudget budget = new WorkBudget(context);
-    probe.incarnation.addReplica(probe, Replica.ROOT_DIRECTORY).startLibrary();
+    if (context.scenario().settings().hasSeveralGroups()) {
+      new HostProcess(context, probe.incarnation, probe.new ProbeCatalog(context, replicas))
+          .startHost(() -> probe.finishRecovery(HOST_STATE));
+    } else {
+      probe.incarnation.addReplica(probe).startLibrary();
+    }
     BooleanSupplier finished = () -> probe.state != null || probe.failure != null;
     if (!context.confirmAttempt(() -> waitForRecovery(context, budget, finished))) {
       probe.handleFailure(
@@ -219,6 +249,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
     context.checkEscape();
     return new Recovery(
         probe.state,
+        probe.statesByGroup,
         probe.failure,
         probe.failureSite,
         probe.repairs.stream().reduce(0L, Digests::combine),
@@ -245,8 +276,57 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   @Override
   public void recordEvent(Event event) {
     if (event instanceof Event.Recovered recovered && state == null) {
+      finishRecovery(recovered.state());
+    }
+  }
+
+  private void finishRecovery(RecoveredState recovered) {
+    if (--pendingCount == 0) {
       capturePoint(0, null);
-      state = recovered.state();
+      state = recovered;
+    }
+  }
+
+  /** Lets a host open the expected replicas, and collects what they recover. */
+  private final class ProbeCatalog implements HostProcess.Catalog {
+    private final RunContext context;
+    private final Map<Integer, ExpectedReplica> replicasByGroup = new HashMap<>();
+
+    ProbeCatalog(RunContext context, List<ExpectedReplica> replicas) {
+      this.context = context;
+      replicas.forEach(replica -> replicasByGroup.put(replica.groupNumber(), replica));
+      context.startedSteps().recordGroupCount(replicas.size());
+    }
+
+    @Override
+    public Presence getPresence(int groupNumber) {
+      ExpectedReplica replica = replicasByGroup.get(groupNumber);
+      return replica == null ? Presence.ABSENT : replica.presence();
+    }
+
+    @Override
+    public Replica openReplica(int groupNumber) {
+      ExpectedReplica expected = Objects.requireNonNull(replicasByGroup.get(groupNumber));
+      Replica replica =
+          incarnation.addReplica(
+              context.withOrigin(expected.origin()),
+              event -> {
+                if (event instanceof Event.Recovered recovered
+                    && statesByGroup.putIfAbsent(groupNumber, recovered.state()) == null) {
+                  finishRecovery(HOST_STATE);
+                }
+              });
+      if (expected.presence() == Presence.DELETING) {
+        replica.detachFromGroup();
+      } else {
+        pendingCount++;
+      }
+      return replica;
+    }
+
+    @Override
+    public void reportViolation(int groupNumber, Event.FailureKind kind, FailureCause cause) {
+      handleFailure(kind, cause);
     }
   }
 

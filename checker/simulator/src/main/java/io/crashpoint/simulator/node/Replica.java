@@ -22,28 +22,28 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One consensus group's replica in an {@link Incarnation}: the environment that the adapter sees.
- * It has its own state machine and directory, and shares the disk, threads and clocks of its
- * process.
+ * It has its own state machine, and shares the disk, threads and clocks of its process.
  */
 public final class Replica extends ProcessView implements NodeEnvironment, NodeObserver {
-  /** The directory name of a replica that has the whole disk. */
-  public static final String ROOT_DIRECTORY = "";
 
   private final ReplicaHost host;
-  private final String directoryName;
+  private final PendingRequests requests = new PendingRequests();
   private final KeyValueStateMachine stateMachine;
   private final WorkloadDriver workloadDriver;
   private @Nullable TargetNode targetNode;
+  private Supplier<@Nullable TargetNode> router = () -> Objects.requireNonNull(targetNode);
+  private boolean detached;
   private boolean quorumEligible = true;
 
-  Replica(RunContext context, Incarnation process, ReplicaHost host, String directoryName) {
+  Replica(RunContext context, Incarnation process, ReplicaHost host) {
     super(context, process);
     this.host = host;
-    this.directoryName = directoryName;
+
     workloadDriver =
         new WorkloadDriver(this::observeWorkload, this::reportFailure, host::getDiskId);
     stateMachine =
@@ -62,7 +62,6 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
 
   /** Prepares the directory of a replica that has never run. Must be called in a task. */
   void formatDirectory() throws IOException {
-    createDirectory();
     context.target().getTarget().formatNode(this, getInitialConfiguration());
   }
 
@@ -70,7 +69,6 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
   public void startLibrary() {
     process.submitTask(
         () -> {
-          createDirectory();
           openWorkload();
           if (isAlive()) {
             targetNode = context.target().getTarget().startNode(this);
@@ -107,13 +105,6 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
     return workloadDriver.getLastSnapshotBytes();
   }
 
-  /** A replaced disk is empty, so each start may have to create the directory. */
-  private void createDirectory() throws IOException {
-    if (!directoryName.equals(ROOT_DIRECTORY)) {
-      WorkloadDriver.createDurableDirectory(process.getDataDirectory(), directoryName);
-    }
-  }
-
   private void openWorkload() throws IOException {
     Workload workload = context.getWorkload();
     if (workload != null) {
@@ -132,7 +123,28 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
     process
         .getScheduler()
         .getProtocolExecutor()
-        .submitFromOutside(() -> call.accept(Objects.requireNonNull(targetNode)));
+        .submitFromOutside(
+            () -> {
+              TargetNode library = detached ? null : router.get();
+              if (library != null) {
+                call.accept(library);
+              }
+            });
+  }
+
+  /** Lets a host choose the library that gets each call; a call for which it has none is lost. */
+  void setRouter(Supplier<@Nullable TargetNode> hostRouter) {
+    router = hostRouter;
+  }
+
+  /** Ends the replica for the harness, although its library may run until its host deletes it. */
+  public void detachFromGroup() {
+    detached = true;
+  }
+
+  /** Returns those requests of the process that belong to this replica. */
+  public PendingRequests getPendingRequests() {
+    return requests;
   }
 
   /** Returns whether the adapter has started a node whose resources are not yet released. */
@@ -148,7 +160,7 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
   }
 
   public boolean isAlive() {
-    return process.isAlive();
+    return process.isAlive() && !detached;
   }
 
   public void recordEvent(Event event) {
@@ -177,13 +189,12 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
 
   @Override
   public Path getDataDirectory() {
-    Path root = process.getDataDirectory();
-    return directoryName.equals(ROOT_DIRECTORY) ? root : root.resolve(directoryName);
+    return process.getDataDirectory();
   }
 
   @Override
   public void sendMessage(int receiver, Object payload, Message message) {
-    if (isAlive()) {
+    if (process.isAlive()) {
       process.chargeEvent();
       host.sendMessage(receiver, payload, message, process.getScheduler().getTaskTimeMicros());
     }
@@ -201,7 +212,7 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
 
   @Override
   public void reportRequest(String name, CompletionStage<?> outcome) {
-    process.getPendingRequests().addRequest(name, outcome);
+    requests.addRequest(name, outcome);
   }
 
   @Override

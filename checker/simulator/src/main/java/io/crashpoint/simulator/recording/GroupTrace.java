@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.recording;
 
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
@@ -17,11 +18,17 @@ public final class GroupTrace {
   }
 
   private final int groupId;
+  private final String name;
+  private final Configuration initialConfiguration;
   private final TraceValidator validator;
   private final List<EventObserver> observers = new ArrayList<>();
   private final long[] nextSequences = new long[NodeSet.MAX_NODE_COUNT];
+  private final int[] startCounts = new int[NodeSet.MAX_NODE_COUNT];
 
-  GroupTrace(int groupId, TraceValidator validator) {
+  GroupTrace(
+      int groupId, String name, Configuration initialConfiguration, TraceValidator validator) {
+    this.initialConfiguration = initialConfiguration;
+    this.name = name;
     this.groupId = groupId;
     this.validator = validator;
   }
@@ -32,6 +39,18 @@ public final class GroupTrace {
     nextSequences[node] = sequence + 1;
     validator.accept(node, incarnation, sequence, event);
     return sequence;
+  }
+
+  /**
+   * Returns the incarnation of {@code event} in a trace that numbers its replicas' starts itself.
+   */
+  int countIncarnation(int node, Event event) {
+    return event instanceof Event.Started ? ++startCounts[node] : startCounts[node];
+  }
+
+  /** Returns "group-2", or "group-2.1" for the second group with the number 2. */
+  public String getName() {
+    return name;
   }
 
   void notifyObservers(int node, Event event) {
@@ -46,6 +65,10 @@ public final class GroupTrace {
 
   public void removeObserver(EventObserver observer) {
     observers.remove(observer);
+  }
+
+  public Configuration getInitialConfiguration() {
+    return initialConfiguration;
   }
 
   public int getGroupId() {

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.recording;
 
+import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.CrashPoint;
@@ -16,8 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes each event of a run to the statistics, the digest and the {@link GroupTrace traces} that
- * it belongs to, and halts the run at its first violation. The listener receives the trace of group
- * 0.
+ * it belongs to, and halts the run at its first violation.
  */
 public final class Recorder {
   private final RunContext context;
@@ -34,6 +34,11 @@ public final class Recorder {
   private @Nullable RuntimeException checkerError;
   private @Nullable Event lastEvent;
   private boolean stopped;
+  private final boolean hosted;
+  private int activeGroupId;
+
+  /** In a run with several groups, the first violation, at the position that the listener saw. */
+  private @Nullable Violation hostedViolation;
 
   /** The recorder of the cluster from which this one was restored, or null. */
   private final @Nullable Recorder earlier;
@@ -52,6 +57,7 @@ public final class Recorder {
     budget = new WorkBudget(context);
     earlier = null;
     context.sandbox().getRunState().setLogDiscarded(!listener.readsLog());
+    hosted = context.scenario().settings().hasSeveralGroups();
   }
 
   /**
@@ -62,6 +68,7 @@ public final class Recorder {
     this.context = context;
     this.earlier = earlier;
     keepGoing = earlier.keepGoing;
+    hosted = false;
     queue = context.queue();
     listener = earlier.listener;
     faultPolicy = earlier.faultPolicy;
@@ -76,15 +83,21 @@ public final class Recorder {
   }
 
   /** Starts the trace of another consensus group. Group ids count from 0. */
-  public GroupTrace addGroupTrace() {
+  public GroupTrace addGroupTrace(RunContext groupContext, int groupNumber) {
     TraceValidator validator =
         earlier != null
             ? earlier.traces.get(traces.size()).getValidator().getNewestValidator()
             : new TraceValidator(
                 context.target().getTarget().getProtocolProfile(),
-                RunContext.getInitialConfiguration(context.scenario()),
+                RunContext.getInitialConfiguration(groupContext.scenario()),
                 true);
-    GroupTrace trace = new GroupTrace(traces.size(), validator);
+    int generation = groupContext.scenario().settings().getClusterNumber();
+    GroupTrace trace =
+        new GroupTrace(
+            traces.size(),
+            "group-" + groupNumber + (generation == 0 ? "" : "." + generation),
+            RunContext.getInitialConfiguration(groupContext.scenario()),
+            validator);
     traces.add(trace);
     statistics.addGroup(validator);
     return trace;
@@ -94,7 +107,7 @@ public final class Recorder {
    * Records an event of the process on {@code node}.
    *
    * @param eventTraces the trace of its replica's group; for an event of the process itself, those
-   *     of all of its replicas, in the order of their group ids. Empty if it has no replica
+   *     of its replicas that judge it
    * @param sequence counts all events of the incarnation
    */
   public void recordEvent(
@@ -103,10 +116,12 @@ public final class Recorder {
       return;
     }
     try {
-      if (eventTraces.length == 0 || superseded) {
+      if (hosted) {
+        recordHostEvent(eventTraces, node, incarnation, sequence, event);
+      } else if (eventTraces.length == 0 || superseded) {
         digest.accept(node, incarnation, sequence, event);
       } else {
-        recordInTraces(eventTraces, node, incarnation, sequence, event);
+        recordInTrace(eventTraces[0], node, incarnation, sequence, event);
       }
     } catch (RuntimeException exception) {
       checkerError = exception;
@@ -118,31 +133,92 @@ public final class Recorder {
     }
   }
 
-  private void recordInTraces(
-      GroupTrace[] eventTraces, int node, int incarnation, long sequence, Event event) {
-    GroupTrace first = eventTraces[0];
-    TraceValidator validator = first.getValidator();
-    RunListener groupListener = first.getGroupId() == 0 ? listener : RunListener.NONE;
+  private void recordInTrace(
+      GroupTrace trace, int node, int incarnation, long sequence, Event event) {
+    countEvent(trace, node, incarnation, sequence, event);
+    long groupSequence = trace.validateEvent(node, incarnation, event);
+    // Observers follow nodes. A client process has a higher id.
+    if (node < context.scenario().settings().getNodeCount()) {
+      trace.notifyObservers(node, event);
+    }
+    listener.onEvent(queue.getNowMicros(), node, incarnation, groupSequence, event);
+  }
+
+  private void countEvent(GroupTrace trace, int node, int incarnation, long sequence, Event event) {
+    TraceValidator validator = trace.getValidator();
     if (event instanceof Event.Recovered recovered) {
-      groupListener.onRecovery(
+      listener.onRecovery(
           node,
           recovered.state(),
           validator.checkRecovery(validator.captureObligation(node), recovered.state()));
     }
     statistics.countEvent(validator, node, incarnation, event);
-    budget.chargeEvent(node, event);
-    digest.accept(first.getGroupId() << Short.SIZE | node, incarnation, sequence, event);
-    long groupSequence = first.validateEvent(node, incarnation, event);
+    budget.chargeEvent(trace.getGroupId(), node, event);
+    digest.accept(trace.getGroupId() << Short.SIZE | node, incarnation, sequence, event);
+  }
+
+  /** The observers of the active group get the storage calls and timers, which no model does. */
+  private void recordHostEvent(
+      GroupTrace[] eventTraces, int node, int incarnation, long sequence, Event event) {
+    GroupTrace first = eventTraces.length == 0 ? traces.get(activeGroupId) : eventTraces[0];
+    countEvent(first, node, incarnation, sequence, event);
+    for (GroupTrace trace : eventTraces) {
+      validateHostEvent(trace, node, event);
+      Violation violation = trace.getValidator().getFirstViolation();
+      if (violation != null && hostedViolation == null) {
+        hostedViolation =
+            violation.moveToHost(
+                isProcessFailure(event) ? "" : trace.getName(), incarnation, sequence);
+      }
+    }
     // An observer may record a further event, so every model must have this one before.
-    for (int index = 1; index < eventTraces.length; index++) {
-      eventTraces[index].validateEvent(node, incarnation, event);
+    for (GroupTrace trace : eventTraces) {
+      trace.notifyObservers(node, event);
     }
-    // Observers follow nodes. A client process has a higher id.
-    int nodeCount = context.scenario().settings().getNodeCount();
-    for (int index = 0; index < eventTraces.length && node < nodeCount; index++) {
-      eventTraces[index].notifyObservers(node, event);
+    if (event instanceof Event.StorageCalled || event instanceof Event.TimerFired) {
+      first.notifyObservers(node, event);
     }
-    groupListener.onEvent(queue.getNowMicros(), node, incarnation, groupSequence, event);
+    listener.onEvent(queue.getNowMicros(), node, incarnation, sequence, event);
+  }
+
+  /** The checker cannot tell which group has thrown, looped or leaked. */
+  private static boolean isProcessFailure(Event event) {
+    return event instanceof Event.Failed failure
+        && switch (failure.kind()) {
+          case STOPPED, THREW, HUNG, LEAKED, ACTIVE_AFTER_STOP -> true;
+          default -> false;
+        };
+  }
+
+  private void validateHostEvent(GroupTrace trace, int node, Event event) {
+    int incarnation = trace.countIncarnation(node, event);
+    listener.onGroupEvent(
+        trace, node, incarnation, trace.validateEvent(node, incarnation, event), event);
+  }
+
+  /** Records that a replica starts or ends within its process. Only its own trace shows that. */
+  public void recordBoundary(GroupTrace trace, int node, Event event) {
+    if (!stopped) {
+      try {
+        validateHostEvent(trace, node, event);
+        trace.notifyObservers(node, event);
+      } catch (RuntimeException exception) {
+        reportError(exception);
+      }
+    }
+  }
+
+  public void setActiveGroupId(int groupId) {
+    activeGroupId = groupId;
+  }
+
+  public int getActiveGroupId() {
+    return activeGroupId;
+  }
+
+  /** Returns the first violation at an event of a run with several groups, or null. */
+  public @Nullable Violation getHostedViolation() {
+    return hostedViolation;
   }
 
   private static boolean hasViolation(GroupTrace[] eventTraces) {

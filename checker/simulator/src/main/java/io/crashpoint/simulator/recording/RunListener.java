@@ -26,6 +26,13 @@ public interface RunListener {
   /** Called after the validator has consumed the event. */
   default void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {}
 
+  /**
+   * Called in a run with several groups for each trace that gets an event, before {@link #onEvent}.
+   * A trace numbers its incarnations and events itself, and has no storage calls or timers.
+   */
+  default void onGroupEvent(
+      GroupTrace trace, int node, int incarnation, long sequence, Event event) {}
+
   default void onCrashPoint(CrashPoint point) {}
 
   default void onFault(InjectedFault fault) {}

@@ -19,6 +19,7 @@ import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
@@ -340,9 +341,11 @@ public final class RunStatistics {
     return situations;
   }
 
-  /** Returns the preconditions of the checks that group 0 has reached. */
+  /** Returns the preconditions of the checks that any group has reached. */
   public Set<Precondition> getPreconditions() {
-    return validators.get(0).getPreconditions();
+    Set<Precondition> reached = EnumSet.noneOf(Precondition.class);
+    validators.forEach(validator -> reached.addAll(validator.getPreconditions()));
+    return reached;
   }
 
   public void setUndecidedStall(String description) {

@@ -14,31 +14,42 @@ public final class ProgressTracker {
   private static final int IN_SNAPSHOT = 3;
   private static final int STAGE_COUNT = 4;
 
-  /** For each node and stage, the highest index of a command that has reached it. */
-  private final long[] indexes;
+  private final int nodeCount;
+
+  /** For each group, node and stage, the highest index of a command that has reached it. */
+  private long[] indexes;
 
   public ProgressTracker(int nodeCount) {
+    this.nodeCount = nodeCount;
     indexes = new long[nodeCount * STAGE_COUNT];
   }
 
   /** Returns whether {@code event} is progress. An injected crash makes its node start anew. */
-  boolean recordEvent(int node, Event event) {
+  boolean recordEvent(int groupId, int node, Event event) {
+    if (indexes.length <= groupId * nodeCount * STAGE_COUNT) {
+      indexes = Arrays.copyOf(indexes, (groupId + 1) * nodeCount * STAGE_COUNT);
+    }
+    int replica = groupId * nodeCount + node;
     if (event instanceof Event.EntryAppended appended) {
       return appended.entry().commandHash() != 0
-          && raiseIndex(node, APPENDED, appended.entry().index());
+          && raiseIndex(replica, APPENDED, appended.entry().index());
     } else if (event instanceof Event.LogDurable durable) {
       return raiseIndex(
-          node, DURABLE, Math.min(durable.index(), indexes[node * STAGE_COUNT + APPENDED]));
+          replica, DURABLE, Math.min(durable.index(), indexes[replica * STAGE_COUNT + APPENDED]));
     } else if (event instanceof Event.Applied applied) {
-      return raiseIndex(node, APPLIED, applied.index());
+      return raiseIndex(replica, APPLIED, applied.index());
     } else if (event instanceof Event.SnapshotCaptured captured) {
-      return raiseIndex(node, IN_SNAPSHOT, captured.state().lastCommandIndex());
+      return raiseIndex(replica, IN_SNAPSHOT, captured.state().lastCommandIndex());
     } else if (event instanceof Event.SnapshotRestored restored) {
-      return raiseIndex(node, IN_SNAPSHOT, restored.state().lastCommandIndex());
+      return raiseIndex(replica, IN_SNAPSHOT, restored.state().lastCommandIndex());
     } else if (event instanceof Event.OperationEnded response) {
       return response.result() == Event.OperationResult.SUCCEEDED;
     } else if (event instanceof Event.Crashed) {
-      Arrays.fill(indexes, node * STAGE_COUNT, (node + 1) * STAGE_COUNT, 0);
+      for (int start = node * STAGE_COUNT;
+          start < indexes.length;
+          start += nodeCount * STAGE_COUNT) {
+        Arrays.fill(indexes, start, start + STAGE_COUNT, 0);
+      }
       return true;
     }
     return event instanceof Event.WriteAcknowledged || event instanceof Event.ReadAnswered;
@@ -55,16 +66,22 @@ public final class ProgressTracker {
     return sum;
   }
 
-  /** Returns the highest index of a command that has reached any stage on {@code node}. */
+  /**
+   * Returns the highest index of a command that has reached any stage on {@code node}, summed over
+   * the groups.
+   */
   public long getHighestIndex(int node) {
-    return Arrays.stream(indexes, node * STAGE_COUNT, (node + 1) * STAGE_COUNT)
-        .reduce(0, Math::max);
+    long sum = 0;
+    for (int start = node * STAGE_COUNT; start < indexes.length; start += nodeCount * STAGE_COUNT) {
+      sum += Arrays.stream(indexes, start, start + STAGE_COUNT).reduce(0, Math::max);
+    }
+    return sum;
   }
 
-  private boolean raiseIndex(int node, int stage, long index) {
-    boolean raised = index > indexes[node * STAGE_COUNT + stage];
+  private boolean raiseIndex(int replica, int stage, long index) {
+    boolean raised = index > indexes[replica * STAGE_COUNT + stage];
     if (raised) {
-      indexes[node * STAGE_COUNT + stage] = index;
+      indexes[replica * STAGE_COUNT + stage] = index;
     }
     return raised;
   }

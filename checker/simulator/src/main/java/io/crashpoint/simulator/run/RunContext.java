@@ -8,6 +8,7 @@ import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.JvmSettings;
 import io.crashpoint.scenario.setting.Setting;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Scenario;
@@ -68,6 +69,11 @@ public record RunContext(
   public RunContext withDeployment(LoadedTarget nodeTarget, Scenario nodeScenario) {
     return new RunContext(
         nodeTarget, nodeScenario, queue, sandbox, pagePool, startedSteps, shortTimeouts);
+  }
+
+  /** Returns this run as a group with that generation and those initial voters sees it. */
+  public RunContext withOrigin(Settings.Restore origin) {
+    return withDeployment(target, scenario.withSettings(scenario.settings().withRestore(origin)));
   }
 
   /** Returns this context with a virtual time of its own, which starts from zero. */
@@ -178,19 +184,21 @@ public record RunContext(
 
   /**
    * Returns an upper bound on the virtual time in which one snapshot is written, sent or loaded
-   * without faults.
+   * without faults, while each other group does the same.
    */
   public long getSnapshotTimeMicros() {
     long blockCount = countSnapshotChunks() + getSetting(ClusterSettings.SNAPSHOT_BYTES) / 65_536;
-    return getRoundTripsMicros(blockCount)
-        + getTransmissionMicros(getSetting(ClusterSettings.SNAPSHOT_BYTES));
+    return startedSteps.getGroupCount()
+        * (getRoundTripsMicros(blockCount)
+            + getTransmissionMicros(getSetting(ClusterSettings.SNAPSHOT_BYTES)));
   }
 
   /** Returns the virtual time within which a cluster without faults must recover and catch up. */
   public long getLivenessBoundMicros() {
     return getElectionTimeouts(shortTimeouts ? 30 : 300)
         + getMicros(EnvironmentSettings.DISK_STALL)
-        + scenario.settings().getNodeCount() * (getSnapshotTimeMicros() + getValueTransferMicros());
+        + scenario.settings().getNodeCount()
+            * (getSnapshotTimeMicros() + startedSteps.getGroupCount() * getValueTransferMicros());
   }
 
   /**

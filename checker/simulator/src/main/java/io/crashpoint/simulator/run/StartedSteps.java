@@ -18,6 +18,7 @@ public final class StartedSteps {
   private int stepCount;
   private long callCount;
   private long workloadBytes;
+  private int groupCount = 1;
   private long salt;
 
   /** Null until it is needed. */
@@ -78,6 +79,15 @@ public final class StartedSteps {
   /** Records the size of a snapshot of the workload's state, which no setting bounds. */
   public void recordWorkloadBytes(long byteCount) {
     workloadBytes = Math.max(workloadBytes, byteCount);
+  }
+
+  public void recordGroupCount(int count) {
+    groupCount = Math.max(groupCount, count);
+  }
+
+  /** Returns the most groups that have shared the nodes' disks and links at one time. */
+  int getGroupCount() {
+    return groupCount;
   }
 
   long getWorkloadBytes() {

@@ -98,7 +98,7 @@ public final class WorkBudget {
         baseCapacity
             + nodeCount
                 * (operationWork * context.startedSteps().countOperations()
-                    + transferWork * TRANSFERS_PER_NODE);
+                    + transferWork * TRANSFERS_PER_NODE * context.startedSteps().getGroupCount());
     addCredit(capacity - previousCapacity);
   }
 
@@ -145,6 +145,10 @@ public final class WorkBudget {
   }
 
   public void chargeEvent(int node, Event event) {
+    chargeEvent(0, node, event);
+  }
+
+  public void chargeEvent(int groupId, int node, Event event) {
     long work = EVENT_WORK;
     if (event instanceof Event.MessageSent sent) {
       work +=
@@ -163,7 +167,7 @@ public final class WorkBudget {
     }
     queue.addWork(work);
     recentEventCount++;
-    if (progress.recordEvent(node, event)) {
+    if (progress.recordEvent(groupId, node, event)) {
       recordProgress();
     }
   }
@@ -199,7 +203,11 @@ public final class WorkBudget {
     long intervalMicros = context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL);
     long intervalCount = (queue.getNowMicros() - creditedMicros) / intervalMicros;
     creditedMicros += intervalCount * intervalMicros;
-    addCredit(intervalCount * HEARTBEAT_WORK_PER_NODE * nodeCount);
+    addCredit(
+        intervalCount
+            * HEARTBEAT_WORK_PER_NODE
+            * nodeCount
+            * context.startedSteps().getGroupCount());
   }
 
   private void addCredit(long credit) {

@@ -70,7 +70,7 @@ final class VoterChangeSteps {
       return UNSUPPORTED_COUNT;
     }
 
-    cluster.startNewNodes(voters);
+    group.startReplicas(voters);
     group.waitForLeader();
     long previousVoters = group.getSavedVoters();
     String cause = monitor.runAttempts(() -> attemptChange(voters, step.until(), previousVoters));
@@ -87,7 +87,7 @@ final class VoterChangeSteps {
       return "the target does not declare LEARNERS";
     }
     long learners = nodes & ~removedNodes;
-    cluster.startNewNodes(learners);
+    group.startReplicas(learners);
     group
         .selectNodes(Nodes.LEADER)
         .forEach(leader -> group.getMembershipRequests().addVotersAsLearners(leader, learners));
@@ -126,6 +126,11 @@ final class VoterChangeSteps {
     return cluster.hasCapability(Capability.SMALL_GROUPS)
         || !cluster.hasCapability(Capability.SINGLE_VOTER)
         || (Long.bitCount(savedVoters) == 1 ? voters == savedVoters : Long.bitCount(voters) >= 3);
+  }
+
+  /** A node whose replica was deleted may join again, as a new one would. */
+  void permitRejoin(long nodes) {
+    removedNodes &= ~nodes;
   }
 
   private boolean canRejoin() {
@@ -200,7 +205,7 @@ final class VoterChangeSteps {
     }
     long startedNodes = 0;
     for (ClusterNode node : cluster.getNodes()) {
-      startedNodes |= node.wasStarted() ? NodeSet.createSingleton(node.getId()) : 0;
+      startedNodes |= group.hasReplica(node) ? NodeSet.createSingleton(node.getId()) : 0;
     }
     long eligible = voters & ~removedNodes;
     if (Long.bitCount(eligible) < Math.min(3, Long.bitCount(voters))) {

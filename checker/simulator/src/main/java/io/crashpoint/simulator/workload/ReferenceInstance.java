@@ -38,7 +38,7 @@ final class ReferenceInstance implements IncarnationHost, ReplicaHost {
     ownContext =
         context.withNewQueue().withDeployment(context.target().getSaltedCopy(), context.scenario());
     process = new Incarnation(ownContext, this, 0, 0, DiskImage.EMPTY);
-    replica = process.addReplica(this, Replica.ROOT_DIRECTORY);
+    replica = process.addReplica(this);
     pendingOperationCount++;
     runOperations(() -> replica.startWorkload(() -> pendingOperationCount--));
   }

@@ -6,17 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.fake.FakeHostTarget;
 import io.crashpoint.simulator.fake.FakeRuns;
-import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.workload.Clients;
-import io.crashpoint.target.Capability;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -33,14 +34,14 @@ class ProcessModelTest {
 
   private final RunContext context =
       RunContext.create(
-          FakeRuns.TARGET.withTarget(new FakeTarget(environment -> {}, Capability.CLEAN_STOP)),
-          FakeRuns.createScenario("steps: [settle]"),
+          FakeRuns.TARGET.withTarget(new FakeHostTarget(FakeHostTarget.Defect.NONE)),
+          createScenario(),
           new PagePool(0));
   private final Recorder recorder =
       new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
   private final Cluster cluster = new Cluster(context, recorder);
-  private final ConsensusGroup first = cluster.addGroup("first");
-  private final ConsensusGroup second = cluster.addGroup("second");
+  private final ConsensusGroup first = cluster.addFirstGroup();
+  private final ConsensusGroup second = cluster.addHostedGroup(1, 0b1);
   private final Map<ConsensusGroup, Clients> clientsByGroup = new HashMap<>();
   private final ClusterNode node = cluster.getNode(0);
 
@@ -77,7 +78,7 @@ class ProcessModelTest {
   @Test
   void lossOfOneGroupsFileViolatesOnlyItsModel() throws IOException {
     writeToBothGroups();
-    Files.delete(second.findReplica(node).getDataDirectory().resolve("state"));
+    Files.delete(second.findReplica(node).getDataDirectory().resolve("group-1/state"));
 
     node.getExits().killProcess();
     advanceTime();
@@ -91,7 +92,8 @@ class ProcessModelTest {
   void messageReachesOnlyTheReplicaOfItsGroup() {
     List<Event> firstEvents = collectEvents(first);
     List<Event> secondEvents = collectEvents(second);
-    cluster.startNewNodes(0b11);
+    first.startReplicas(0b11);
+    second.startReplicas(0b11);
     advanceTime();
 
     second.submitCall(node, library -> second.findReplica(node).sendMessage(1, "payload"));
@@ -147,9 +149,15 @@ class ProcessModelTest {
     assertThatThrownBy(recorder::throwCheckerError).hasMessageContaining("no session");
   }
 
+  private static Scenario createScenario() {
+    Scenario scenario = FakeRuns.createScenario("steps: [settle]");
+    return scenario.withSettings(scenario.settings().withValue(ClusterSettings.GROUPS, 2L));
+  }
+
   /** Both groups write index 1, with different commands. */
   private void writeToBothGroups() {
-    node.start();
+    first.startReplicas(0b1);
+    second.startReplicas(0b1);
     advanceTime();
     writeCommands(first, 3);
     writeCommands(second, 1);

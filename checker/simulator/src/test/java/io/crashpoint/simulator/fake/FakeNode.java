@@ -34,8 +34,12 @@ final class FakeNode implements TargetNode {
   private int appliedIndex;
 
   FakeNode(NodeEnvironment environment) throws IOException {
+    this(environment, environment.getDataDirectory());
+  }
+
+  FakeNode(NodeEnvironment environment, Path directory) throws IOException {
     this.environment = environment;
-    file = environment.getDataDirectory().resolve("state");
+    file = directory.resolve("state");
     if (Files.exists(file)) {
       lines.clear();
       lines.addAll(Files.readAllLines(file));
@@ -114,7 +118,7 @@ final class FakeNode implements TargetNode {
     Path temporaryFile = Files.write(file.resolveSibling("state.tmp"), lines);
     syncFile(temporaryFile);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    syncFile(environment.getDataDirectory());
+    syncFile(file.getParent());
   }
 
   private static void syncFile(Path path) throws IOException {

@@ -19,7 +19,6 @@ import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.node.Incarnation;
-import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.RunContext;
@@ -64,7 +63,7 @@ class TcpTransportTest {
             TARGET, FakeRuns.createScenario("steps: [settle]\n" + yaml), new PagePool(0));
     recorder = new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
     cluster = new Cluster(context, recorder);
-    group = cluster.addGroup(Replica.ROOT_DIRECTORY);
+    group = cluster.addFirstGroup();
     nodeA = cluster.getNode(0);
     nodeB = cluster.getNode(1);
     cluster.startNewNodes(0b11);

@@ -54,7 +54,7 @@ class LockInversionTest {
         };
     Cluster cluster =
         new Cluster(context, new Recorder(context, listener, FaultPolicy.NONE, false));
-    cluster.addGroup(Replica.ROOT_DIRECTORY);
+    cluster.addFirstGroup();
     cluster.startNewNodes(1);
     cluster.getNode(0).findIncarnation().submitTask(() -> startLibrary(inverted));
     context.queue().advanceTime(context.getElectionTimeouts(30));

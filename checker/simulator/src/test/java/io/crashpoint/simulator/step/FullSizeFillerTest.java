@@ -7,7 +7,6 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fault.FaultPolicy;
-import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.RunContext;
@@ -22,7 +21,7 @@ class FullSizeFillerTest {
     RunContext context = FakeRuns.createContext("steps: [fill]");
     Recorder recorder = new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
     Cluster cluster = new Cluster(context, recorder);
-    ConsensusGroup group = cluster.addGroup(Replica.ROOT_DIRECTORY);
+    ConsensusGroup group = cluster.addFirstGroup();
     StepRunner runner = new StepRunner(context, group, new Clients(context, group), recorder);
     List<Step> steps = new ArrayList<>();
     new FullSizeFiller(context, group, recorder.getStatistics(), steps::add).fillRun();

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  */
 public record TraceManifest(
     ProtocolProfile profile, Configuration initialConfiguration, boolean orderedMessageIds) {
-  static final String FILE_NAME = "manifest.json";
+  public static final String FILE_NAME = "manifest.json";
   static final int VERSION = 1;
 
   static final int LATEST_VERSION = 3;
@@ -43,6 +43,8 @@ public record TraceManifest(
             TOOL_FAILED,
             BACKUP_LOST,
             WRONG_RESULT,
+            GROUP_LOST,
+            GROUP_RETURNED,
             INVARIANT_VIOLATED ->
             3;
         default -> VERSION;

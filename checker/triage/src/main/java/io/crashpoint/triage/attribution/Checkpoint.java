@@ -3,6 +3,7 @@ package io.crashpoint.triage.attribution;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.simulator.fault.HostObligation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * What a crash of one node would find, right after {@code action}.
  *
  * @param action null if this is the end of the incarnation
+ * @param host what a host of several groups must recover; null for one group
  * @param ioError the incarnation's last call that failed, or null
  * @param request the claim of a truncation or an install that is in progress, or null
  * @param firstWrites by path, the oldest write that no sync has followed
@@ -20,6 +22,7 @@ record Checkpoint(
     @Nullable NodeAction action,
     DiskState disk,
     RecoveryObligation obligation,
+    @Nullable HostObligation host,
     @Nullable NodeAction ioError,
     @Nullable NodeAction request,
     Map<String, NodeAction> firstWrites,

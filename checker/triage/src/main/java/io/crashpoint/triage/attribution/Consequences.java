@@ -38,6 +38,8 @@ final class Consequences {
       case UNSAFE_MEMBERSHIP_CHANGE -> "a membership change is unsafe";
       case ACTIVE_BEFORE_RECOVERY -> "a node is active before it has recovered";
       case ACTIVE_AFTER_STOP -> "a node is active after its stop has completed";
+      case GROUP_LOST -> "a host loses a group";
+      case GROUP_RETURNED -> "a deleted group returns";
       case CANNOT_RESTART -> "a node cannot restart";
       case NODE_FAILED -> "a node fails";
       case WRONG_RESTORE -> "a restored cluster has the wrong data or voters";

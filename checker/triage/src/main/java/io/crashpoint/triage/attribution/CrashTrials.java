@@ -15,7 +15,10 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.fault.HostObligation;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.ExpectedReplica;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
@@ -44,7 +47,9 @@ final class CrashTrials {
   private final NodeHistory history;
   private final Symptom original;
   private final FileRoles roles;
-  private final Map<Long, IsolatedNode.Recovery> recoveriesByFingerprint = new HashMap<>();
+  private final Map<RecoveryInput, IsolatedNode.Recovery> recoveriesByInput = new HashMap<>();
+
+  private record RecoveryInput(long fingerprint, List<ExpectedReplica> replicas) {}
 
   CrashTrials(LoadedTarget target, Scenario scenario, NodeHistory history, Symptom original) {
     this.original = original;
@@ -86,13 +91,15 @@ final class CrashTrials {
     }
     DiskImage image = checkpoint.disk().createImage(getModel(crash), crash.loss(), kept);
     RecoveryObligation obligation = checkpoint.obligation();
-    if (recoveriesByFingerprint.size() == MAX_CACHED_RECOVERY_COUNT) {
-      recoveriesByFingerprint.clear();
+    if (recoveriesByInput.size() == MAX_CACHED_RECOVERY_COUNT) {
+      recoveriesByInput.clear();
     }
+    HostObligation host = checkpoint.host();
     // Many checkpoints and losses give the same disk, and differ only in their obligation.
     IsolatedNode.Recovery recovery =
-        recoveriesByFingerprint.computeIfAbsent(
-            image.getFingerprint(), fingerprint -> recoverImage(obligation.node, image));
+        recoveriesByInput.computeIfAbsent(
+            new RecoveryInput(image.getFingerprint(), host == null ? List.of() : host.replicas()),
+            input -> recoverImage(obligation.node, image, input.replicas()));
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       return failure.faultInjected()
@@ -102,29 +109,27 @@ final class CrashTrials {
               recovery.failureSite());
     }
     Violation violation =
-        history.getValidator().checkRecovery(obligation, recovery.state()).violation();
+        (host == null
+                ? history.getValidator().checkRecovery(obligation, recovery.state())
+                : host.checkRecovery(recovery.statesByGroup()))
+            .violation();
     return violation == null ? null : new Symptom(violation, "");
   }
 
   /** Each trial of a hang would spin for seconds, although the run has already proved that hang. */
-  private IsolatedNode.Recovery recoverImage(int node, DiskImage image) {
+  private IsolatedNode.Recovery recoverImage(
+      int node, DiskImage image, List<ExpectedReplica> replicas) {
+    NodeSetup setup = new NodeSetup(target, history.adaptToCluster(scenario), replicas);
     NodeTime startTime = history.getLastCallTime().addDowntime(KILL);
     if (original.isHang()) {
       IsolatedNode.Recovery recovery =
-          IsolatedNode.probeWithShortTimeouts(
-              target, history.adaptToCluster(scenario), node, image, roles, startTime);
+          IsolatedNode.probeWithShortTimeouts(setup, node, image, roles, startTime);
       if (recovery.state() != null || recovery.failureSite().equals(original.failureSite())) {
         return recovery;
       }
     }
     return IsolatedNode.probeRecovery(
-        target,
-        history.adaptToCluster(scenario),
-        node,
-        image,
-        roles,
-        startTime,
-        /* capturePoints= */ false);
+        setup, node, image, roles, startTime, /* capturePoints= */ false);
   }
 
   boolean isUndecided(Checkpoint checkpoint) {

@@ -14,9 +14,11 @@ import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.fault.HostObligation;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.ClaimLevel;
@@ -49,6 +51,7 @@ final class NodeHistory implements RunListener {
   private @Nullable NodeAction nextCall;
   private @Nullable NodeAction runningCall;
   private @Nullable RecoveryObligation callObligation;
+  private @Nullable HostObligation callHost;
   private @Nullable NodeAction ioError;
 
   /** The last error again, once the write of {@link #ioError} has been completed. */
@@ -173,6 +176,12 @@ final class NodeHistory implements RunListener {
   }
 
   @Override
+  public void onGroupEvent(
+      GroupTrace trace, int eventNode, int number, long sequence, Event event) {
+    context.onGroupEvent(trace, eventNode, number, sequence, event);
+  }
+
+  @Override
   public void onEvent(long timeMicros, int eventNode, int number, long sequence, Event event) {
     restartFailures.onEvent(timeMicros, eventNode, number, sequence, event);
     eventIndex = context.getEventCount();
@@ -230,6 +239,7 @@ final class NodeHistory implements RunListener {
         recordError(captureNextCall());
       }
       callObligation = point.validator().captureObligation(node);
+      callHost = point.host().get();
       if (!called.failed() && isRestOfShortWrite(point.call())) {
         ioError = earlierError;
         earlierError = null;
@@ -279,6 +289,7 @@ final class NodeHistory implements RunListener {
               runningCall,
               lastPoint.disk().captureState(),
               callObligation,
+              callHost,
               ioError,
               request,
               origins.getFirstWrites(),
@@ -298,6 +309,7 @@ final class NodeHistory implements RunListener {
               action,
               disk,
               obligation,
+              lastPoint.host().get(),
               ioError,
               request,
               origins.getFirstWrites(),

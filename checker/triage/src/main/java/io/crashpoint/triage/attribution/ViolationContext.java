@@ -1,16 +1,20 @@
 package io.crashpoint.triage.attribution;
 
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.triage.finding.CodeLocation;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Records what a node was doing at the event that broke a rule. It captures no disk. */
@@ -18,7 +22,7 @@ final class ViolationContext implements RunListener {
   private static final class NodeState {
     int incarnation;
     boolean recovered;
-    @Nullable NodeAction lastHistoryChange;
+    final Map<String, NodeAction> lastChangesByGroup = new HashMap<>();
     @Nullable FailureCause failure;
     int failedIncarnation;
   }
@@ -31,6 +35,9 @@ final class ViolationContext implements RunListener {
   private boolean violatedInRecovery;
   private long eventCount;
 
+  /** The group of the latest event, or of the violation; empty in a run with one group. */
+  private String groupName = "";
+
   /** Records up to the event of {@code violation}, or for null up to the run's first violation. */
   ViolationContext(LoadedTarget target, @Nullable Violation violation) {
     this.target = target;
@@ -39,7 +46,9 @@ final class ViolationContext implements RunListener {
 
   @Override
   public void onCrashPoint(CrashPoint point) {
-    validator = point.validator();
+    // A group's model numbers events differently, so a run with several groups needs a replay.
+    validator =
+        point.nextSetup().scenario().settings().hasSeveralGroups() ? null : point.validator();
   }
 
   @Override
@@ -53,6 +62,14 @@ final class ViolationContext implements RunListener {
   }
 
   @Override
+  public void onGroupEvent(
+      GroupTrace trace, int node, int incarnation, long sequence, Event event) {
+    if (offendingAction == null) {
+      groupName = trace.getName();
+    }
+  }
+
+  @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
     if (offendingAction == null) {
       Violation expected =
@@ -61,8 +78,9 @@ final class ViolationContext implements RunListener {
         violation = expected;
         offendingAction = NodeAction.captureEvent(target, event, eventCount);
         violatedInRecovery =
-            !getState(node).recovered
-                && (event instanceof Event.Recovered || event instanceof Event.Failed);
+            (event instanceof Event.Recovered || event instanceof Event.Failed)
+                && (!getState(node).recovered
+                    || (!groupName.isEmpty() && isHostRecovery(expected, event)));
       } else {
         updateState(getState(node), incarnation, event);
       }
@@ -70,9 +88,19 @@ final class ViolationContext implements RunListener {
     eventCount++;
   }
 
+  /** Each replica of a host has a recovery of its own, which may end after another's. */
+  private static boolean isHostRecovery(Violation violation, Event event) {
+    return event instanceof Event.Recovered
+        || violation.rule() == Rule.CANNOT_RESTART
+        || violation.rule() == Rule.GROUP_LOST
+        || violation.rule() == Rule.GROUP_RETURNED;
+  }
+
   private void updateState(NodeState state, int incarnation, Event event) {
     if (event instanceof Event.MessageSent sent) {
-      state.lastHistoryChange = isHeartbeat(sent) ? state.lastHistoryChange : null;
+      if (!isHeartbeat(sent)) {
+        state.lastChangesByGroup.remove(groupName);
+      }
     } else if (event instanceof Event.Started) {
       state.incarnation = incarnation;
       state.recovered = false;
@@ -80,7 +108,7 @@ final class ViolationContext implements RunListener {
         || event instanceof Event.InstallFinished
         || event instanceof Event.Recovered) {
       state.recovered |= event instanceof Event.Recovered;
-      state.lastHistoryChange = NodeAction.captureEvent(target, event, eventCount);
+      state.lastChangesByGroup.put(groupName, NodeAction.captureEvent(target, event, eventCount));
     }
   }
 
@@ -124,7 +152,7 @@ final class ViolationContext implements RunListener {
   @Nullable NodeAction getLastHistoryChange() {
     return violation == null || violation.node() < 0
         ? null
-        : getState(violation.node()).lastHistoryChange;
+        : getState(violation.node()).lastChangesByGroup.get(groupName);
   }
 
   /** Returns the library's frames of the exception that ended the violating incarnation, if any. */

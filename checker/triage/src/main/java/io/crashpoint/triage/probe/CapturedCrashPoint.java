@@ -1,6 +1,7 @@
 package io.crashpoint.triage.probe;
 
 import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
@@ -8,15 +9,19 @@ import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.fault.HostObligation;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A crash point, captured so that it can be probed after the run.
  *
  * @param chosenFaultCount the faults that the run's fault policy injected before it
  * @param storageSiteIndex see {@link CoverageRecorder#getStorageSiteIndex}
+ * @param host what a host of several groups must recover; null for one group
  */
 public record CapturedCrashPoint(
     CallAddress address,
@@ -30,9 +35,11 @@ public record CapturedCrashPoint(
     WorkloadObligation workload,
     int storageSiteIndex,
     NodeSetup nextSetup,
-    NodeTime time) {
+    NodeTime time,
+    @Nullable HostObligation host) {
   public static CapturedCrashPoint capturePoint(CrashPoint point, RunPosition position) {
     int node = point.address().node();
+    HostObligation host = point.host().get();
     return new CapturedCrashPoint(
         point.address(),
         position.stepIndex(),
@@ -44,8 +51,16 @@ public record CapturedCrashPoint(
         point.validator().getSavedIndex(),
         point.workload(),
         CoverageRecorder.getCurrent().getStorageSiteIndex(),
-        point.nextSetup(),
-        point.time());
+        host == null ? point.nextSetup() : point.nextSetup().withReplicas(host.replicas()),
+        point.time(),
+        host);
+  }
+
+  /** Judges a {@code recovery} that has not failed, in every group. */
+  public RecoveryCheck checkRecovery(IsolatedNode.Recovery recovery) {
+    return host == null
+        ? validator.checkRecovery(obligation, Objects.requireNonNull(recovery.state()))
+        : host.checkRecovery(recovery.statesByGroup());
   }
 
   /**
@@ -65,6 +80,15 @@ public record CapturedCrashPoint(
         point.restoreStarted() ? workload.withoutFlush() : workload,
         storageSiteIndex,
         nextSetup,
-        point.time());
+        point.time(),
+        host);
+  }
+
+  /** Returns whether a wrong {@code recovery} is so only for what was saved after this point. */
+  public boolean needsLaterHistory(IsolatedNode.Recovery recovery) {
+    return host == null
+        ? validator.isWrongOnlyAfter(
+            savedIndex, obligation, Objects.requireNonNull(recovery.state()))
+        : host.needsLaterHistory(recovery.statesByGroup());
   }
 }

@@ -112,13 +112,10 @@ public final class Prober {
           leftovers,
           List.of());
     }
-    RecoveryCheck check = point.validator().checkRecovery(point.obligation(), recovery.state());
+    RecoveryCheck check = point.checkRecovery(recovery);
     return new Probe(
         check.violation() == null ? "" : FindingId.compute(check.violation(), ""),
-        check.violation() != null
-            && point
-                .validator()
-                .isWrongOnlyAfter(point.savedIndex(), point.obligation(), recovery.state()),
+        check.violation() != null && point.needsLaterHistory(recovery),
         check.shape(),
         recovery.repairHash(),
         leftovers,
@@ -145,13 +142,7 @@ public final class Prober {
     recoveryCount++;
     IsolatedNode.Recovery recovery =
         IsolatedNode.probeRecovery(
-            setup.target(),
-            setup.scenario(),
-            node,
-            image,
-            point.roles(),
-            point.time().addDowntime(effect),
-            capturePoints);
+            setup, node, image, point.roles(), point.time().addDowntime(effect), capturePoints);
     if (reuseRecoveries) {
       if (cache.size() == CACHED_RECOVERY_COUNT) {
         cache.removeLast();

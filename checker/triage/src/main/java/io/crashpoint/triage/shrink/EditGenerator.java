@@ -146,6 +146,9 @@ final class EditGenerator {
       case CHANGE_VOTERS,
           CHANGE_LEARNERS,
           LOSE_DISK,
+          CREATE_GROUP,
+          DELETE_GROUP,
+          MOVE_REPLICA,
           BACK_UP,
           EXPORT,
           RESTORE,
@@ -200,7 +203,8 @@ final class EditGenerator {
   private void addSettingEdits(Map<String, List<String>> libraryChoices) {
     Settings settings = trial.scenario().settings();
     for (Setting<?> setting : Settings.listSettings()) {
-      if (isSimplifiable(settings, setting)) {
+      // The steps may need some groups, so that count may stay above its simplest value.
+      if (isSimplifiable(settings, setting) && !unedited.simplifiedSettings.contains(setting)) {
         addEdit(
             Kind.SETTING,
             setting.getKey().hashCode(),
@@ -209,7 +213,9 @@ final class EditGenerator {
                     setting.getKey(),
                     settings.formatValue(setting),
                     Settings.SIMPLEST.formatValue(setting)),
-            setting == EnvironmentSettings.PREEMPTION ? FAULT_VALUE : DETAIL_VALUE,
+            setting == EnvironmentSettings.PREEMPTION || setting == ClusterSettings.GROUPS
+                ? FAULT_VALUE
+                : DETAIL_VALUE,
             SETTING_RISK,
             candidate -> candidate.simplifiedSettings.add(setting));
       }

@@ -2,12 +2,12 @@ package io.crashpoint.targets.raft;
 
 import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.NodeSet;
-import io.crashpoint.raft.ProtocolExecutor;
 import io.crashpoint.raft.RaftEnvironment;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.RaftSettings;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.FileLimit;
+import io.crashpoint.target.GroupHost;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
@@ -17,7 +17,6 @@ import io.crashpoint.target.SettingType;
 import io.crashpoint.target.SizeLimits;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
-import io.crashpoint.target.TaskExecutor;
 import io.crashpoint.target.optional.BackupTools;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -215,26 +215,42 @@ public final class RaftTarget implements Target {
 
   @Override
   public TargetNode startNode(NodeEnvironment environment) {
+    // The first cluster has no id, so that a release without ids can run it.
+    int clusterNumber = environment.getClusterNumber();
+    return startNode(
+        environment,
+        clusterNumber == 0 ? null : RaftBackupTools.createClusterId(clusterNumber),
+        environment.getDataDirectory().resolve(DIRECTORY_NAME),
+        RaftExecutors.create(environment));
+  }
+
+  @Override
+  public boolean hostsGroups() {
+    return hasClusterId;
+  }
+
+  @Override
+  public GroupHost startHost(GroupHost.Environment environment) throws IOException {
+    return new RaftHost(environment);
+  }
+
+  static TargetNode startNode(
+      NodeEnvironment environment,
+      @Nullable UUID clusterId,
+      Path directory,
+      RaftExecutors executors) {
     KeyValueStateMachine stateMachine = environment.getStateMachine();
     environment.getObserver().reportQuorumEligibility(false);
     ObservingListener listener = new ObservingListener(environment.getObserver(), stateMachine);
     int nodeId = environment.getNodeId();
-    Path directory = environment.getDataDirectory().resolve(DIRECTORY_NAME);
     RaftSettings settings = createSettings(environment.getSettings());
-    RaftEnvironment raftEnvironment = createEnvironment(environment);
+    RaftEnvironment raftEnvironment = createEnvironment(environment, executors);
     KeyValueAdapter adapter = new KeyValueAdapter(stateMachine);
-    // The first cluster has no id, so that a release without ids can run it.
     RaftNode node =
-        environment.getClusterNumber() == 0
+        clusterId == null
             ? RaftNode.startNode(nodeId, directory, settings, raftEnvironment, adapter, listener)
             : RaftNode.startNode(
-                RaftBackupTools.createClusterId(environment.getClusterNumber()),
-                nodeId,
-                directory,
-                settings,
-                raftEnvironment,
-                adapter,
-                listener);
+                clusterId, nodeId, directory, settings, raftEnvironment, adapter, listener);
     return new RaftTargetNode(node, listener, environment.getObserver());
   }
 
@@ -256,25 +272,13 @@ public final class RaftTarget implements Target {
     return Integer.parseInt(settings.getLibrarySetting(name));
   }
 
-  private static RaftEnvironment createEnvironment(NodeEnvironment environment) {
-    TaskExecutor executor = environment.getProtocolExecutor();
-    ProtocolExecutor protocolExecutor =
-        new ProtocolExecutor() {
-          @Override
-          public void execute(Runnable task) {
-            executor.execute(task);
-          }
-
-          @Override
-          public void scheduleTask(long delayMillis, Runnable task) {
-            executor.schedule(task, delayMillis);
-          }
-        };
+  private static RaftEnvironment createEnvironment(
+      NodeEnvironment environment, RaftExecutors executors) {
     return new RaftEnvironment(
-        protocolExecutor,
-        environment.createBackgroundExecutor("log"),
-        environment.createBackgroundExecutor("snapshot"),
-        environment.createBackgroundExecutor("apply"),
+        executors.protocol(),
+        executors.log(),
+        executors.snapshot(),
+        executors.apply(),
         environment::getTimeMillis,
         environment.getRandom(),
         message ->

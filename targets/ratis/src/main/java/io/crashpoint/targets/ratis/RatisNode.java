@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -35,44 +36,53 @@ import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.JavaUtils;
 import org.apache.ratis.util.function.CheckedSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** One Ratis server with one group. */
+/** One group of a Ratis server. */
 @SuppressWarnings("FutureReturnValueIgnored") // callServer reports each outcome.
 final class RatisNode implements TargetNode {
   private static final long REQUEST_TIMEOUT_MILLIS = 3000;
 
-  private final RaftGroupId groupId = RaftGroupId.valueOf(new UUID(1, 1));
+  private final RaftGroupId groupId;
   private final ClientId clientId = ClientId.randomId();
   private final NodeEnvironment environment;
   private final RatisStateMachine stateMachine;
-  private final GrpcEndpoint grpcEndpoint;
+  private final @Nullable GrpcEndpoint grpcEndpoint;
   private final RaftServer server;
   private final Executor requestExecutor = Executors.newSingleThreadExecutor();
   private final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
   private long callCount;
 
-  RatisNode(NodeEnvironment environment) throws IOException {
-    this.environment = environment;
-    stateMachine = new RatisStateMachine(environment);
-    grpcEndpoint = GrpcEndpoint.createInstance(environment, new RatisMessages(stateMachine));
-    Parameters parameters = new Parameters();
-    parameters.put(RatisTransport.PARAMETER_NAME, stateMachine.peerCalls, PeerCalls.class);
-    RaftServer.Builder builder = RaftServer.newBuilder();
-    // Before release 3.0 the method is absent, and a server always recovers.
-    if (LibraryRelease.hasMethod(RaftServer.Builder.class, "setOption")) {
-      builder.setOption(RaftStorage.StartupOption.RECOVER);
-    }
+  RatisNode(
+      RaftServer server,
+      RaftGroupId groupId,
+      RatisStateMachine stateMachine,
+      @Nullable GrpcEndpoint grpcEndpoint) {
+    this.server = server;
+    this.groupId = groupId;
+    this.stateMachine = stateMachine;
+    this.grpcEndpoint = grpcEndpoint;
+    environment = stateMachine.environment;
+  }
+
+  /** Starts a server with one group. */
+  static RatisNode startServer(NodeEnvironment environment) throws IOException {
+    RaftGroupId groupId = RaftGroupId.valueOf(new UUID(1, 1));
+    RatisStateMachine stateMachine = new RatisStateMachine(environment);
+    GrpcEndpoint grpcEndpoint =
+        GrpcEndpoint.createInstance(environment, new RatisMessages(stateMachine));
+    RaftServer.Builder builder =
+        createBuilder(environment.getNodeId(), id -> stateMachine.peerCalls);
     boolean fromDisk = environment.getSettings().isLibraryEnabled(RatisSettings.START_FROM_DISK);
     Path marker = environment.getDataDirectory().resolve("group-created");
     boolean groupCreated = fromDisk && Files.exists(marker);
     if (!groupCreated) {
-      builder.setGroup(RaftGroup.valueOf(groupId, listInitialPeers()));
+      builder.setGroup(
+          RaftGroup.valueOf(groupId, listInitialPeers(environment, /* rejoining= */ false)));
     }
-    server =
+    RaftServer server =
         builder
-            .setServerId(RatisConversions.createPeer(environment.getNodeId()).getId())
             .setProperties(RatisSettings.createProperties(environment))
-            .setParameters(parameters)
             .setStateMachine(stateMachine)
             .build();
     server.start();
@@ -80,18 +90,33 @@ final class RatisNode implements TargetNode {
       Files.write(marker, new byte[0]);
     }
     stateMachine.reportRecovered(server.getDivision(groupId));
+    return new RatisNode(server, groupId, stateMachine, grpcEndpoint);
   }
 
-  private List<RaftPeer> listInitialPeers() {
+  static RaftServer.Builder createBuilder(int nodeId, RatisTransport.Router router) {
+    Parameters parameters = new Parameters();
+    parameters.put(RatisTransport.PARAMETER_NAME, router, RatisTransport.Router.class);
+    RaftServer.Builder builder = RaftServer.newBuilder();
+    // Before release 3.0 the method is absent, and a server always recovers.
+    if (LibraryRelease.hasMethod(RaftServer.Builder.class, "setOption")) {
+      builder.setOption(RaftStorage.StartupOption.RECOVER);
+    }
+    return builder
+        .setServerId(RatisConversions.createPeer(nodeId).getId())
+        .setParameters(parameters);
+  }
+
+  /** A {@code rejoining} node starts like a spare, even if it was an initial voter. */
+  static List<RaftPeer> listInitialPeers(NodeEnvironment environment, boolean rejoining) {
     long voters = environment.getInitialConfiguration().voters();
-    if (NodeSet.contains(voters, environment.getNodeId())) {
+    if (!rejoining && NodeSet.contains(voters, environment.getNodeId())) {
       return RatisConversions.createPeers(voters);
     }
     return RatisConversions.createListeners(
-        areSparesListeners() ? NodeSet.createSingleton(environment.getNodeId()) : 0);
+        areSparesListeners(environment) ? NodeSet.createSingleton(environment.getNodeId()) : 0);
   }
 
-  private boolean areSparesListeners() {
+  private static boolean areSparesListeners(NodeEnvironment environment) {
     return environment.getSettings().isLibraryEnabled(RatisSettings.LISTENING_SPARES);
   }
 
@@ -100,7 +125,7 @@ final class RatisNode implements TargetNode {
     if (payload instanceof PeerCalls.Envelope envelope) {
       stateMachine.peerCalls.receiveEnvelope(sender, envelope, this::handleRequest);
     } else {
-      grpcEndpoint.receivePayload(sender, payload);
+      Objects.requireNonNull(grpcEndpoint).receivePayload(sender, payload);
     }
   }
 
@@ -142,7 +167,7 @@ final class RatisNode implements TargetNode {
   @Override
   public void addLearner(int node) {
     Configuration current = getConfiguration();
-    if (areSparesListeners() && !NodeSet.contains(current.voters(), node)) {
+    if (areSparesListeners(environment) && !NodeSet.contains(current.voters(), node)) {
       changeMembers(current.voters(), current.learners() | NodeSet.createSingleton(node));
     }
   }
@@ -244,10 +269,14 @@ final class RatisNode implements TargetNode {
   /** Closes the server on a thread of its own, so that messages still arrive meanwhile. */
   @Override
   public CompletionStage<?> stopNode() {
-    stopRequest.complete(true);
-    stateMachine.closeExpected = true;
+    expectClose();
     return CompletableFuture.runAsync(
         () -> JavaUtils.runAsUnchecked(server::close), task -> new Thread(task, "stop").start());
+  }
+
+  void expectClose() {
+    stopRequest.complete(true);
+    stateMachine.closeExpected = true;
   }
 
   private void submitRequest(

@@ -3,6 +3,7 @@ package io.crashpoint.targets.ratis;
 import io.crashpoint.target.LibraryRelease;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeSettings;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -146,6 +147,23 @@ final class RatisSettings {
 
   static RaftProperties createProperties(NodeEnvironment environment) {
     NodeSettings settings = environment.getSettings();
+    RaftProperties properties = createProperties(settings, environment.getDataDirectory());
+    if (settings.isLibraryEnabled(GRPC)) {
+      boolean downloading =
+          settings.isLibraryEnabled(DOWNLOAD_SNAPSHOTS)
+              || environment.getStateMachine().getSnapshotBytes() > MAX_GRPC_SNAPSHOT_BYTES;
+      properties.set("raft.rpc.type", "GRPC");
+      properties.set(
+          "raft.grpc.server.install_snapshot.request.timeout",
+          2 * settings.electionTimeoutMillis() + "ms");
+      properties.setInt("raft.grpc.server.stub.pool.size", 1);
+      properties.setBoolean(PREFIX + "log.appender.install.snapshot.enabled", !downloading);
+    }
+    return properties;
+  }
+
+  /** Returns the properties of a server that uses {@link RatisTransport}. */
+  static RaftProperties createProperties(NodeSettings settings, Path directory) {
     long timeoutMillis = settings.electionTimeoutMillis();
     RaftProperties properties = new RaftProperties();
     settings
@@ -155,15 +173,8 @@ final class RatisSettings {
                 properties.set(
                     (name.startsWith(GRPC_NAME_PREFIX) ? "raft." : PREFIX) + name.replace('_', '.'),
                     value));
-    boolean grpc = settings.isLibraryEnabled(GRPC);
-    properties.set("raft.rpc.type", grpc ? "GRPC" : RatisTransport.class.getName());
-    boolean downloading =
-        settings.isLibraryEnabled(DOWNLOAD_SNAPSHOTS)
-            || environment.getStateMachine().getSnapshotBytes() > MAX_GRPC_SNAPSHOT_BYTES;
-    properties.set("raft.grpc.server.install_snapshot.request.timeout", 2 * timeoutMillis + "ms");
-    properties.setInt("raft.grpc.server.stub.pool.size", 1);
-    properties.setBoolean(PREFIX + "log.appender.install.snapshot.enabled", !(grpc && downloading));
-    properties.set(PREFIX + "storage.dir", environment.getDataDirectory().toString());
+    properties.set("raft.rpc.type", RatisTransport.class.getName());
+    properties.set(PREFIX + "storage.dir", directory.toString());
     properties.set(PREFIX + "rpc.timeout.min", timeoutMillis + "ms");
     properties.set(PREFIX + "rpc.timeout.max", 2 * timeoutMillis + "ms");
     properties.set(PREFIX + "read.option", "LINEARIZABLE");

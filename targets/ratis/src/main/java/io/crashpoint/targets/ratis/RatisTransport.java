@@ -16,6 +16,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcFactory;
@@ -26,12 +27,19 @@ import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking calls over the simulated network, like Ratis's Netty transport. Ratis loads it by name.
  */
 public final class RatisTransport implements RpcType {
   static final String PARAMETER_NAME = "peerCalls";
+
+  /** Returns the calls of a group, or null once it is removed. */
+  interface Router {
+    @Nullable PeerCalls findPeerCalls(RaftGroupId groupId);
+  }
 
   @Override
   public String name() {
@@ -48,7 +56,7 @@ public final class RatisTransport implements RpcType {
 
       @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        return new Endpoint(parameters.get(PARAMETER_NAME, PeerCalls.class));
+        return new Endpoint(parameters.get(PARAMETER_NAME, Router.class));
       }
     };
   }
@@ -72,14 +80,22 @@ public final class RatisTransport implements RpcType {
   }
 
   private final class Endpoint implements RaftServerRpc {
-    private final PeerCalls calls;
+    private final Router router;
 
-    Endpoint(PeerCalls calls) {
-      this.calls = calls;
+    Endpoint(Router router) {
+      this.router = router;
+    }
+
+    private PeerCalls getCalls(RaftRpcRequestProto header) throws IOException {
+      PeerCalls calls = router.findPeerCalls(ProtoUtils.toRaftGroupId(header.getRaftGroupId()));
+      if (calls == null) {
+        throw new IOException("the group was removed");
+      }
+      return calls;
     }
 
     private Object callPeer(RaftRpcRequestProto header, Object request) throws IOException {
-      return calls.callPeer(RatisConversions.getNodeId(header.getReplyId()), request);
+      return getCalls(header).callPeer(RatisConversions.getNodeId(header.getReplyId()), request);
     }
 
     @Override
@@ -126,7 +142,11 @@ public final class RatisTransport implements RpcType {
     }
 
     private CompletableFuture<Object> startCall(RaftRpcRequestProto header, Object request) {
-      return calls.submitTask(() -> callPeer(header, request));
+      try {
+        return getCalls(header).submitTask(() -> callPeer(header, request));
+      } catch (IOException exception) {
+        return CompletableFuture.failedFuture(exception);
+      }
     }
 
     @Override

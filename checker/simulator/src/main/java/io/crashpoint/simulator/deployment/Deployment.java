@@ -1,4 +1,4 @@
-package io.crashpoint.simulator.cluster;
+package io.crashpoint.simulator.deployment;
 
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Scenario;
@@ -12,7 +12,7 @@ public final class Deployment {
   private final RunContext runContext;
   private NodeSetup setup;
 
-  Deployment(RunContext runContext) {
+  public Deployment(RunContext runContext) {
     this.runContext = runContext;
     Scenario scenario = runContext.scenario();
     int number = scenario.settings().getInt(ClusterSettings.UPGRADE_FROM);
@@ -34,11 +34,11 @@ public final class Deployment {
   }
 
   /** Returns the same instance until the build or a setting changes. */
-  NodeSetup getSetup() {
+  public NodeSetup getSetup() {
     return setup;
   }
 
-  RunContext getContext() {
+  public RunContext getContext() {
     return runContext.withDeployment(setup.target(), setup.scenario());
   }
 }

@@ -1,4 +1,4 @@
-package io.crashpoint.simulator.cluster;
+package io.crashpoint.simulator.deployment;
 
 import io.crashpoint.target.PayloadCodec;
 import io.crashpoint.target.Target;

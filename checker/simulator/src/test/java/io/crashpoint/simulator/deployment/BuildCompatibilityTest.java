@@ -1,4 +1,4 @@
-package io.crashpoint.simulator.cluster;
+package io.crashpoint.simulator.deployment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

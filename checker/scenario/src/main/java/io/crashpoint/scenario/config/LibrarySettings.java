@@ -1,7 +1,5 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.config;
 
-import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Step;
@@ -38,7 +36,7 @@ public final class LibrarySettings {
    *
    * @throws ConfigException if the profile has an unknown setting or an invalid value
    */
-  SortedMap<String, List<String>> resolveChoices(Profile profile) {
+  public SortedMap<String, List<String>> resolveChoices(Profile profile) {
     SortedMap<String, List<String>> choices = new TreeMap<>();
     declaredChoices.forEach(
         (name, values) ->
@@ -91,7 +89,7 @@ public final class LibrarySettings {
   }
 
   /** Returns whether {@code profile} gives the library setting {@code name}, in any spelling. */
-  static boolean isGiven(Profile profile, String name) {
+  public static boolean isGiven(Profile profile, String name) {
     return findSpelling(profile.libraryChoices().keySet(), name).isPresent();
   }
 
@@ -125,7 +123,7 @@ public final class LibrarySettings {
     return declaredTypes.getOrDefault(name, isBoolean ? SettingType.BOOLEAN : null);
   }
 
-  String parseValue(Profile profile, String name, String text) {
+  public String parseValue(Profile profile, String name, String text) {
     SettingType type = findType(name);
     if (type == null || getChoices(name).contains(text)) {
       return text;

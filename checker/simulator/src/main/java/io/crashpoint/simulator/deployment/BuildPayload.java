@@ -1,11 +1,11 @@
-package io.crashpoint.simulator.cluster;
+package io.crashpoint.simulator.deployment;
 
 import io.crashpoint.target.Target;
 import java.util.Objects;
 
 /** A payload with the build that sent it, in a run that has two builds or encodes its messages. */
-record BuildPayload(Target sender, Object payload) {
-  boolean canReach(Target receiver) {
+public record BuildPayload(Target sender, Object payload) {
+  public boolean canReach(Target receiver) {
     return BuildCompatibility.canExchangeMessages(sender, receiver);
   }
 
@@ -13,7 +13,7 @@ record BuildPayload(Target sender, Object payload) {
    * Returns the payload in the classes of {@code receiver}. With {@code encoded}, it passes through
    * the wire format within one build too. It runs library code.
    */
-  Object convertPayload(Target receiver, boolean encoded) {
+  public Object convertPayload(Target receiver, boolean encoded) {
     return sender == receiver && !(encoded && sender.getPayloadCodec() != null)
         ? payload
         : Objects.requireNonNull(receiver.getPayloadCodec())

@@ -1,0 +1,51 @@
+package io.crashpoint.simulator.fault;
+
+import io.crashpoint.model.RecoveryCheck;
+import io.crashpoint.model.state.RecoveryObligation;
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.simulator.run.ExpectedReplica;
+import io.crashpoint.trace.RecoveredState;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The bounds on what a host of several groups may recover if it crashes at one instant.
+ *
+ * @param replicas those that the host may open
+ * @param groups those that have run; the first has the node's latest event
+ */
+public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups) {
+  /** What one replica must recover, by the model of its group. */
+  public record Group(
+      int number, TraceValidator validator, RecoveryObligation obligation, long savedIndex) {}
+
+  /** Returns the first check that fails, or else that of the first group. */
+  public RecoveryCheck checkRecovery(Map<Integer, RecoveredState> statesByGroup) {
+    RecoveryCheck first = null;
+    for (Group group : groups) {
+      RecoveredState state = statesByGroup.get(group.number());
+      if (state != null) {
+        RecoveryCheck check = group.validator().checkRecovery(group.obligation(), state);
+        if (check.violation() != null) {
+          return check;
+        }
+        first = first == null ? check : first;
+      }
+    }
+    return first == null ? RecoveryCheck.UNREPORTED : first;
+  }
+
+  /** Returns whether each wrong state is so only for what its group saved after the crash. */
+  public boolean needsLaterHistory(Map<Integer, RecoveredState> statesByGroup) {
+    return groups.stream()
+        .allMatch(
+            group -> {
+              RecoveredState state = statesByGroup.get(group.number());
+              return state == null
+                  || group.validator().checkRecovery(group.obligation(), state).violation() == null
+                  || group
+                      .validator()
+                      .isWrongOnlyAfter(group.savedIndex(), group.obligation(), state);
+            });
+  }
+}

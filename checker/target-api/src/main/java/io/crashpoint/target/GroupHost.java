@@ -1,0 +1,65 @@
+package io.crashpoint.target;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process with replicas of several consensus groups, numbered from 0. It stores which replicas
+ * it has. Each call is made as a task of {@link ProcessEnvironment#getProtocolExecutor}.
+ *
+ * <p>The result of a creation or a deletion completes once that change is durable. If the process
+ * ends earlier, it may restart with or without the replica, and the request is repeated. A result
+ * that fails counts as a failure of the process. A group has one request at a time.
+ */
+public interface GroupHost {
+  /** What a host may use in one incarnation of its node. */
+  interface Environment extends ProcessEnvironment {
+    /** Returns the root of the node's disk, which is empty at the first start. */
+    Path getDataDirectory();
+
+    /**
+     * Reports that the host is starting its replica of {@code groupNumber}, and returns the
+     * environment of that replica. Its data directory is that of the host, and its cluster number
+     * counts the earlier groups with that number.
+     */
+    NodeEnvironment openReplica(int groupNumber) throws IOException;
+
+    /** Reports that the host stopped itself. The incarnation ends. */
+    void reportFailure(Throwable cause);
+  }
+
+  /**
+   * Creates and opens an empty replica, unless the host has one of that group.
+   *
+   * @param rejoining whether this node has deleted an earlier replica of the same group, whose
+   *     votes and entries its peers may remember
+   */
+  CompletionStage<?> createReplica(int groupNumber, boolean rejoining) throws IOException;
+
+  /** Stops the replica of {@code groupNumber}, if the host has one, and deletes its data. */
+  CompletionStage<?> deleteReplica(int groupNumber) throws IOException;
+
+  /** Returns the replica that gets the messages and calls of {@code groupNumber}, or null. */
+  @Nullable TargetNode findReplica(int groupNumber);
+
+  /** Hands over a payload for which {@link #findReplica} has returned null. */
+  default void receiveUnroutedMessage(int groupNumber, int sender, Object payload) {}
+
+  /**
+   * Returns whether a replica ignores the messages of a deleted group with the same number.
+   * Otherwise, the network drops them.
+   */
+  default boolean ignoresOtherGenerations() {
+    return false;
+  }
+
+  /** Stops every replica, if the target declares {@link Capability#CLEAN_STOP}. */
+  default CompletionStage<?> stopHost() {
+    throw new UnsupportedOperationException("the adapter does not implement stopHost");
+  }
+
+  /** Like {@link TargetNode#releaseResources}, for all replicas. */
+  default void releaseResources() {}
+}

@@ -1,0 +1,94 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.simulator.RunOutcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bundled hosts of several groups. */
+class SeveralGroupsIT {
+  private static final String LIFE_CYCLE =
+      """
+      cluster: {voters: 3, spares: 1, groups: 3},
+      steps: [{select_groups: all}, {write: 4}, {select_groups: 1},
+        {move_replica: {from: B, to: D}}, {write: 4}, {snapshot: [A, C, D]},
+        {move_replica: {from: D, to: B}}, {write: 4},
+        {delete_group: 2}, {create_group: {group: 2, voters: [B, C, D]}},
+        {select_groups: all}, {write: 4}, {catch_up: all}, {crash: {nodes: B, kind: process-kill}}]
+      """;
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft", "ratis"})
+  void hostMovesAReplicaAwayAndBackAndCreatesAGroupAgain(String target) {
+    try (Build build = ScriptRuns.loadBuild(target)) {
+      RunOutcome outcome = ScriptRuns.runScript(build, LIFE_CYCLE);
+
+      assertThat(outcome.verdict())
+          .as("%s %s", outcome.message(), outcome.violation())
+          .isEqualTo(Verdict.PASS);
+    }
+  }
+
+  @Test
+  void replicaOfAVoterIsNotDeleted() {
+    RunOutcome outcome =
+        ScriptRuns.runScript("cluster: {groups: 2}, steps: [{write: 1}, {delete_replica: B}]");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("had not removed B");
+  }
+
+  @Test
+  void validateChecksTheExportedTraceOfEachGroup() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("run.yaml", "{" + LIFE_CYCLE + "}");
+    launcher.runCommand("replay", "run.yaml", "--trace-output", "trace").assertStatus(0);
+
+    JsonNode report =
+        launcher.runCommand("validate", "trace", "--json").assertStatus(0).parseOutput();
+
+    assertThat(report.get("groups").fieldNames())
+        .toIterable()
+        .containsExactly("group-0", "group-1", "group-2", "group-2.1");
+  }
+
+  @Test
+  void findingOfALibraryBugShrinksToTwoGroupsAndReplays() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    launcher.writeFile(
+        "run.yaml", "{cluster: {groups: 6}, steps: [{select_groups: 4}, {write: 4}]}");
+
+    launcher
+        .runCommand(
+            "check",
+            "run.yaml",
+            "--library",
+            mutant,
+            "--fail-fast",
+            "--threads",
+            1,
+            "--output",
+            "out")
+        .assertStatus(1);
+
+    try (Stream<Path> files = Files.list(directory.resolve("out/findings"))) {
+      Path finding =
+          files.filter(file -> file.toString().endsWith(".yaml")).findFirst().orElseThrow();
+      assertThat(Files.readString(finding)).contains("groups: 2}");
+      launcher.runCommand("replay", finding, "--library", mutant).assertStatus(1);
+    }
+  }
+}
