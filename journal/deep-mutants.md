@@ -45,3 +45,29 @@ The first jar, with 28 candidates, broke a rule in 691 of 2,500 runs.
 Two candidates that drop a learner survived 23,000 runs only because 0.4.0 has no rule against that. Their
 scripts passed or were inconclusive there. They were removed, since a new rule would have looked like a better
 search. Four others were removed because no script made them break a rule.
+
+## What is deep
+
+Seventeen mutants remain, nine to tune on and eight to score. Each had been in 24,000 to 67,000 runs of the filter.
+One further campaign, of 60,000 runs with a new seed and all seventeen in one jar, gave each patch's `Rarity` line.
+Its findings were attributed by their messages.
+
+| Detections in 60,000 runs | Mutants |
+|---|---|
+| 0 | 12 |
+| 1 | 1 |
+| 2 | 1 |
+| 3 | 2 |
+| 9 | 1 |
+
+The last is `abandoned-change-restores-inherited-joint-configuration`. It misses the goal, with 12 detections in 115,000
+runs altogether. It stays in the tuning half, since few of that half are found at all. The two with three detections are
+at the threshold, within a wide error. Two of the twelve were found once or twice during the filter.
+
+Limits of the set:
+
+- Ten mutants were never found, so their cost is unknown. Their scripts show that the checker can see them, but not
+  that generated scenarios can reach them. A comparison at a fixed cap charges both versions a miss for these.
+- The mutants are not independent. Several share one kind of history, some of them across the halves.
+- The filter selects what 0.4.0 is worst at. Any other search gains from that selection alone.
+- One mutant can mask another in a shared jar. No mutant had 20,000 runs alone.
