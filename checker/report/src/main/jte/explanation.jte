@@ -1,4 +1,5 @@
 @import io.crashpoint.model.Violation
+@import io.crashpoint.report.evidence.SourceLine
 @import io.crashpoint.report.explain.*
 @import io.crashpoint.trace.NodeSet
 @import io.crashpoint.triage.finding.*
@@ -40,10 +41,24 @@
   </table></div>
   @for(java.util.Map.Entry<String, List<CodeLocation>> setting : explanation.selectedCode().entrySet())
     @if(!setting.getValue().isEmpty())
-      <h3>Code that runs only with <code>${setting.getKey()}</code>, in order</h3>
-      <div class="frames selected-code">@for(CodeLocation location : setting.getValue())<div>${location.formatFrame()}</div>@endfor</div>
+      <details class="stack selected-code" open="${setting.getValue().size() <= 30 && factors.findNecessity("library." + setting.getKey()) != FailureRate.Necessity.NOT_NEEDED}">
+        <summary>${formatCount(setting.getValue().size(), "method")} with code that runs only with <code>${setting.getKey()}</code></summary>
+        <div class="frames">@for(CodeLocation location : setting.getValue())<div>${location.formatFrame()}</div>@endfor</div>
+      </details>
     @endif
   @endfor
+
+  @if(!explanation.contrast().rows().isEmpty())
+    <h2>Branches that distinguish failing runs</h2>
+    <p class="note">All of ${formatCount(explanation.contrast().failingRunCount(), "failing run")} take these. The earliest are closest to the cause.</p>
+    <table class="rows" id="branches">
+      <tr><th class="number">first after event</th><th>branch</th><th class="number">passing runs that take it</th></tr>
+      @for(io.crashpoint.triage.location.BranchContrast.Row row : explanation.contrast().rows())
+        <tr><td class="number">${row.eventNumber()}</td><td><code>${row.location().formatFrame()}</code></td>
+          <td class="number">${row.passingRunCount()} of ${explanation.contrast().passingRunCount()}</td></tr>
+      @endfor
+    </table>
+  @endif
 
   <h2>When it became inevitable</h2>
   <p id="inevitable">${explanation.curve().formatSummary()}</p>
@@ -55,7 +70,7 @@
     <code>crashpoint replay ${Explanation.FINDING_FILE_NAME} --until EVENT</code> shows the threads and disks at an event.</p>
   <div class="scroll"><table class="rows" id="excerpt">
     <tr><th class="number">event</th><th class="number">ms</th><th>node</th><th></th><th>state afterwards</th></tr>
-    @for(TimelineExcerpt.Row row : TimelineExcerpt.selectRows(explanation.timeline(), explanation.curve()))
+    @for(TimelineExcerpt.Row row : TimelineExcerpt.selectRows(explanation.timeline(), explanation.curve(), factors))
       !{TimelineEntry entry = row.entry();}
       !{boolean isViolation = row.reason().equals("violation");}
       <tr class="entry-${formatName(entry.kind())} ${isViolation ? "changed" : ""}">
@@ -64,7 +79,7 @@
         <td>@if(!row.reason().isEmpty())<span class="badge">${row.reason()}</span>@endif ${entry.text()}
           @if(!entry.threadName().isEmpty() && !entry.text().contains("[" + entry.threadName() + "]"))<span class="note">[${entry.threadName()}]</span>@endif
           @if(!entry.frames().isEmpty())
-            <details open="${isViolation || entry.kind() == TimelineEntry.Kind.PREEMPTION}"><summary class="frames">${String.join(" < ", entry.frames().stream().limit(entry.kind() == TimelineEntry.Kind.LOG ? 1 : 3).map(line -> line.frame()).toList())}</summary>@template.frames(entry.frames())</details>
+            <details open="${isViolation || entry.kind() == TimelineEntry.Kind.PREEMPTION}"><summary class="frames">${SourceLine.formatCallers(entry.frames(), entry.kind() == TimelineEntry.Kind.LOG || row.reason().isEmpty() ? 2 : 6)}</summary>@template.frames(entry.frames())</details>
           @endif</td>
         <td class="note">${entry.formatState()}</td>
       </tr>
@@ -76,7 +91,7 @@
     <h2>Threads at the violation</h2>
     <div id="threads">
       @for(ThreadStack thread : threads)
-        <details><summary>${thread.formatTitle()} at <code>${thread.frames().get(0).frame()}</code></summary>@template.frames(thread.frames())</details>
+        <details><summary>${thread.formatTitle()} at <code>${SourceLine.formatCallers(thread.frames(), 3)}</code></summary>@template.frames(thread.frames())</details>
       @endfor
     </div>
   @endif

@@ -22,6 +22,7 @@ import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.finding.ReplayMismatchException;
+import io.crashpoint.triage.location.BranchContrast;
 import io.crashpoint.triage.location.SettingCoverage;
 import io.crashpoint.triage.location.SuspectRanker;
 import io.crashpoint.triage.probe.BoundedReplay;
@@ -39,6 +40,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,10 +52,11 @@ import org.jspecify.annotations.Nullable;
 public final class Explainer {
   // Each phase ends after this share of the time that remains at its start.
   private static final double REPRODUCTION_SHARE = 0.9;
-  private static final double SHRINKING_SHARE = 0.35;
+  private static final double SHRINKING_SHARE = 0.3;
   private static final double RECORDING_SHARE = 0.95;
   private static final double LEARNING_SHARE = 0.25;
-  private static final double FACTOR_SHARE = 0.6;
+  private static final double FACTOR_SHARE = 0.55;
+  private static final double CONTRAST_SHARE = 0.35;
   private static final double CONTINUATION_SHARE = 0.6;
   private static final double FINAL_SHARE = 0.9;
   private static final double LOCATION_SHARE = 0.5;
@@ -90,13 +93,7 @@ public final class Explainer {
 
   private Explanation runPhases() {
     FailingRun original = reproduceFinding();
-    RandomShrinker shrinker = new RandomShrinker(original);
-    runner.repeatTrials(
-        SHRINKING_SHARE,
-        shrinker::hasConverged,
-        shrinker::runTrial,
-        () -> "shrinking: " + measureRun(shrinker.getBest()).formatCounts());
-    FailingRun run = shrinker.getBest();
+    FailingRun run = shrinkRun(original);
 
     String draft = run.createFinding("").formatFile(build.bundle().name(), build.id());
     CampaignConfig config = ConfigReader.parse(Explanation.FINDING_FILE_NAME, draft);
@@ -145,6 +142,12 @@ public final class Explainer {
     FactorExperiment factors = new FactorExperiment(run, distribution);
     runner.repeatTrials(
         FACTOR_SHARE, factors::isComplete, factors::runTrial, factors::formatStatus);
+    BranchContrast contrast = new BranchContrast(build.target(), factors.listFailingRuns());
+    runner.repeatTrials(
+        CONTRAST_SHARE,
+        contrast::isComplete,
+        contrast::runTrial,
+        () -> "comparing the branches of failing and passing runs");
     ContinuationExperiment continuations = new ContinuationExperiment(build.target(), run);
     runner.repeatTrials(
         CONTINUATION_SHARE,
@@ -169,6 +172,7 @@ public final class Explainer {
         finding.formatFile(build.bundle().name(), build.id()),
         recording.evidence(),
         locations,
+        contrast.getResult(),
         selectedCode,
         factors.getTable(),
         continuations.getCurve(),
@@ -226,6 +230,19 @@ public final class Explainer {
                 createFailure(
                     "the finding did not recur in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
                         .formatted(Formats.formatCount(endedCount.get(), "variant"))));
+  }
+
+  private FailingRun shrinkRun(FailingRun original) {
+    RandomShrinker shrinker = new RandomShrinker(original);
+    Supplier<String> status = () -> "shrinking: " + measureRun(shrinker.getBest()).formatCounts();
+    runner.repeatTrials(SHRINKING_SHARE, shrinker::hasConverged, shrinker::runTrial, status);
+    // A large run has too many factors to test, so its time is better spent here.
+    runner.repeatTrials(
+        SHRINKING_SHARE,
+        () -> measureRun(shrinker.getBest()).isSmall(),
+        shrinker::runTrial,
+        status);
+    return shrinker.getBest();
   }
 
   private Recording recordRun(Scenario scenario, RunOutcome expected) {

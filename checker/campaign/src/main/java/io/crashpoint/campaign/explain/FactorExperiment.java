@@ -5,6 +5,7 @@ import io.crashpoint.report.explain.FailureRate;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.triage.shrink.Factor;
 import io.crashpoint.triage.shrink.FailingRun;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +23,8 @@ final class FactorExperiment {
   /** The variants with all factors take part in each test, so they are this many times as many. */
   private static final int CONTROL_WEIGHT = 2;
 
+  private static final int MAX_FAILING_RUN_COUNT = 12;
+
   /** The variants without {@code factor}; with null, those with all factors. */
   private static final class Sample {
     final @Nullable Factor factor;
@@ -38,10 +41,12 @@ final class FactorExperiment {
   private final List<String> variedSettings;
   private final Sample control = new Sample(null);
   private final List<Sample> samples;
+  private final List<FailingRun> failingRuns = new ArrayList<>();
   private final RandomStream random = new RandomStream(0, "factors", 0);
 
   FactorExperiment(FailingRun run, VariantDistribution distribution) {
     this.run = run;
+    failingRuns.add(run);
     this.distribution = distribution;
     variedSettings = distribution.fixDistribution();
     samples = run.listFactors().stream().map(Sample::new).toList();
@@ -63,9 +68,12 @@ final class FactorExperiment {
       sample.startedCount++;
       seed = random.nextLong();
     }
-    boolean failed = run.runVariant(seed, distribution.drawVariation(), sample.factor);
+    FailingRun failure = run.runVariant(seed, distribution.drawVariation(), sample.factor);
     synchronized (this) {
-      sample.rate = sample.rate.addRun(failed);
+      sample.rate = sample.rate.addRun(failure != null);
+      if (failure != null && failingRuns.size() < MAX_FAILING_RUN_COUNT) {
+        failingRuns.add(failure);
+      }
     }
   }
 
@@ -82,6 +90,11 @@ final class FactorExperiment {
     return control.rate.decideNecessity(sample.rate) == FailureRate.Necessity.UNDECIDED
         ? runCount
         : DECIDED_WEIGHT * runCount;
+  }
+
+  /** Returns the run itself, and its first failing variants. */
+  synchronized List<FailingRun> listFailingRuns() {
+    return List.copyOf(failingRuns);
   }
 
   synchronized FactorTable getTable() {

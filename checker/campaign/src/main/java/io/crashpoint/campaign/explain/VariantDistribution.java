@@ -144,7 +144,7 @@ final class VariantDistribution {
     long startNanos = SimulationThreads.getCpuNanos();
     boolean failed = false;
     try {
-      failed = run.runVariant(seed, combineChoices(choices), null);
+      failed = run.runVariant(seed, combineChoices(choices), null) != null;
     } finally {
       // A choice that ends in an error must not stay untried.
       recordResult(choices, failed, SimulationThreads.getCpuNanos() - startNanos);

@@ -10,7 +10,7 @@ public record ChanceCurve(List<Point> points) {
   private static final double MIN_RISE = 0.25;
 
   /** A rise must exceed this many standard errors. */
-  private static final double MIN_SIGNIFICANCE = 2.2;
+  private static final double MIN_SIGNIFICANCE = 2.5;
 
   /** The continuations after event {@code eventNumber}. The list is in ascending order of it. */
   public record Point(long eventNumber, FailureRate rate) {}

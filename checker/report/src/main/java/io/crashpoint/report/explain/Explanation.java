@@ -5,6 +5,7 @@ import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
+import io.crashpoint.triage.location.BranchContrast;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
@@ -26,6 +27,7 @@ public record Explanation(
     String fileText,
     Evidence evidence,
     List<CodeLocation> suspectedLocations,
+    BranchContrast.Result contrast,
     SortedMap<String, List<CodeLocation>> selectedCode,
     FactorTable factors,
     ChanceCurve curve,
@@ -38,6 +40,14 @@ public record Explanation(
 
   /** The size of a run. */
   public record RunSize(int stepCount, int faultCount, int preemptionCount) {
+    private static final int MAX_SMALL_STEP_COUNT = 15;
+    private static final int MAX_SMALL_PREEMPTION_COUNT = 5;
+
+    public boolean isSmall() {
+      return stepCount + faultCount <= MAX_SMALL_STEP_COUNT
+          && preemptionCount <= MAX_SMALL_PREEMPTION_COUNT;
+    }
+
     public String formatCounts() {
       return "%s, %s and %s"
           .formatted(

@@ -52,9 +52,11 @@ public record TimelineEntry(
     return event instanceof Event.MessageReceived received ? received.message() : null;
   }
 
-  /** Returns the text without its numbers, which repetitions of one action share. */
+  /** Returns what the repetitions of one action on one node share. */
   String formatShape() {
-    return node + text.replaceAll("[0-9a-f-]*[0-9][0-9a-f-]*", "");
+    String action = text.replaceAll("[0-9a-f-]*[0-9][0-9a-f-]*", "");
+    return node
+        + (kind == Kind.LOG && !frames.isEmpty() ? SourceLine.formatCallers(frames, 2) : action);
   }
 
   public String formatState() {

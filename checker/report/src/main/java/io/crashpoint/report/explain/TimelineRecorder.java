@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins all that a run reports into one list. Of a long run, it keeps the start and the end. */
 public final class TimelineRecorder implements RunListener {
-  private static final int MAX_FRAME_COUNT = 10;
+  private static final int MAX_FRAME_COUNT = 16;
 
   /** The events that are kept at each end of a run. */
   private static final int MAX_END_EVENT_COUNT = 40_000;

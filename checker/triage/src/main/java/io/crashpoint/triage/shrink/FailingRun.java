@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -160,11 +161,11 @@ public final class FailingRun {
   }
 
   /**
-   * Returns whether the finding recurs with another {@code seed}.
+   * Returns the run with another {@code seed}, or null if it lacks the finding.
    *
    * @param variation changes settings, but cannot bring back {@code removed}
    */
-  public boolean runVariant(
+  public @Nullable FailingRun runVariant(
       long seed, UnaryOperator<Scenario> variation, @Nullable Factor removed) {
     Candidate candidate = new Candidate(trial);
     Set<Setting<?>> earlierSettings = Set.copyOf(candidate.simplifiedSettings);
@@ -188,7 +189,7 @@ public final class FailingRun {
                   ? removeMethod(settings, removed.removal.key())
                   : settings);
         };
-    return runCandidate(candidate, override, MAX_VARIANT_EVENT_FACTOR) != null;
+    return runCandidate(candidate, override, MAX_VARIANT_EVENT_FACTOR);
   }
 
   /** Removes both the listed and the drawn switches of a method. Another method must remain. */
@@ -217,10 +218,27 @@ public final class FailingRun {
     return SwitchEdits.listEdits(trial, groupFunction);
   }
 
-  /** Returns the run with {@code edits} and {@code seed}, or null if it lacks the finding. */
-  @Nullable FailingRun runEdits(List<Edit> edits, long seed) {
+  /**
+   * Returns the run with {@code edits} and {@code seed}, or null if it lacks the finding.
+   *
+   * @param removesStepFaults whether the faults of a removed step go too, instead of moving on
+   */
+  @Nullable FailingRun runEdits(List<Edit> edits, long seed, boolean removesStepFaults) {
     Candidate candidate = new Candidate(trial);
+    TreeSet<Integer> steps = new TreeSet<>(candidate.stepLevels.keySet());
     edits.forEach(edit -> edit.action().accept(candidate));
+    if (removesStepFaults) {
+      candidate
+          .faults
+          .values()
+          .removeIf(
+              fault -> {
+                Integer step = steps.ceiling(fault.step());
+                return step != null
+                    && !candidate.stepLevels.containsKey(step)
+                    && !fault.equals(findLastCrashFault());
+              });
+    }
     return runCandidate(
         candidate,
         scenario -> scenario.withSeedAndFaults(seed, scenario.faults()),

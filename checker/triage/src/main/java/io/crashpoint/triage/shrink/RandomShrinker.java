@@ -24,12 +24,34 @@ public final class RandomShrinker {
   private static final int FAILURES_PER_EDIT = 30;
 
   private static final int MIN_FAILURE_COUNT = 60;
-  private static final int SWITCH_TRIAL_PERCENT = 35;
-  private static final int SETTING_TRIAL_PERCENT = 25;
   private static final int NEW_SEED_PERCENT = 15;
 
   /** After a success, this share of each edit's earlier failures still counts. */
   private static final double FAILURE_DECAY = 0.85;
+
+  /** After each trial of a class of groups, this share of its earlier results still counts. */
+  private static final double RESULT_DECAY = 0.97;
+
+  private static final double PRIOR_SUCCESS_COUNT = 0.3;
+
+  /** The size of a run grows by this with the natural logarithm of its switch count. */
+  private static final double SWITCH_WEIGHT = 4;
+
+  private enum Category {
+    STEPS_AND_FAULTS,
+    DETAILS,
+    SWITCHES_BY_METHOD,
+    SINGLE_SWITCHES
+  }
+
+  /**
+   * The groups of {@code category} with at least {@code minSize} edits, and fewer than twice that.
+   */
+  private record GroupClass(Category category, int minSize) {}
+
+  private record Results(double successCount, double trialCount) {
+    static final Results EMPTY = new Results(0, 0);
+  }
 
   /** The edits of one run. Those of the switches are by method, and one by one. */
   private record Base(
@@ -46,7 +68,29 @@ public final class RandomShrinker {
       return edits.stream().mapToDouble(Edit::value).sum()
           + run.getScenario().steps().size()
           + run.getScenario().faults().size()
-          + 4 * Math.log1p(run.getSwitches().size());
+          + SWITCH_WEIGHT * Math.log1p(run.getSwitches().size());
+    }
+
+    List<Edit> listEdits(Category category) {
+      return switch (category) {
+        case STEPS_AND_FAULTS -> edits.stream().filter(edit -> edit.value() >= 1).toList();
+        case DETAILS -> edits.stream().filter(edit -> edit.value() < 1).toList();
+        case SWITCHES_BY_METHOD -> methodEdits;
+        case SINGLE_SWITCHES -> switchEdits;
+      };
+    }
+
+    /**
+     * Estimates what the removal of {@code groupSize} of {@code editCount} edits takes off the
+     * size.
+     */
+    static double estimateGain(Category category, int groupSize, int editCount) {
+      return switch (category) {
+        case STEPS_AND_FAULTS -> 2 * groupSize;
+        case DETAILS -> 0.3 * groupSize;
+        case SWITCHES_BY_METHOD, SINGLE_SWITCHES ->
+            -SWITCH_WEIGHT * Math.log1p(-groupSize / (1.0 + editCount));
+      };
     }
 
     Stream<Edit> streamEdits() {
@@ -54,7 +98,12 @@ public final class RandomShrinker {
     }
   }
 
-  private record Plan(Base base, List<Edit> edits, long seed) {
+  private record Plan(
+      Base base,
+      List<Edit> edits,
+      long seed,
+      @Nullable GroupClass groupClass,
+      boolean removesStepFaults) {
     Set<Long> getKeys() {
       return edits.stream().map(Edit::key).collect(Collectors.toSet());
     }
@@ -71,6 +120,7 @@ public final class RandomShrinker {
   /** The groups that succeeded on a run that another thread has since replaced. */
   private final ArrayDeque<Set<Long>> pendingGroups = new ArrayDeque<>();
 
+  private final Map<GroupClass, Results> resultsByClass = new HashMap<>();
   private Base best;
   private int failureCount;
 
@@ -90,43 +140,60 @@ public final class RandomShrinker {
 
   public void runTrial() {
     Plan plan = planTrial();
-    FailingRun result = plan.base().run().runEdits(plan.edits(), plan.seed());
+    FailingRun result =
+        plan.base().run().runEdits(plan.edits(), plan.seed(), plan.removesStepFaults());
     recordResult(plan, result == null ? null : new Base(result));
   }
 
   private synchronized Plan planTrial() {
     Set<Long> pending = pendingGroups.poll();
+    GroupClass groupClass = pending == null ? drawGroupClass() : null;
     List<Edit> edits =
-        pending == null
-            ? drawGroup(drawCategory())
-            : best.streamEdits().filter(edit -> pending.contains(edit.key())).toList();
-    Plan plan = new Plan(best, edits, best.run().getScenario().seed());
+        groupClass != null
+            ? drawGroup(groupClass)
+            : best.streamEdits()
+                .filter(edit -> pending != null && pending.contains(edit.key()))
+                .toList();
+    Plan plan =
+        new Plan(
+            best,
+            edits,
+            best.run().getScenario().seed(),
+            groupClass,
+            edits.size() > 2 && random.nextBoolean());
     return (pending == null && random.drawPercent(NEW_SEED_PERCENT))
             || !triedGroups.add(plan.getKeys())
-        ? new Plan(best, edits, random.nextLong())
+        ? new Plan(best, edits, random.nextLong(), groupClass, plan.removesStepFaults())
         : plan;
   }
 
-  private List<Edit> drawCategory() {
-    if (!best.switchEdits().isEmpty() && random.drawPercent(SWITCH_TRIAL_PERCENT)) {
-      return best.methodEdits().isEmpty() || random.nextBoolean()
-          ? best.switchEdits()
-          : best.methodEdits();
+  /** Draws a class in proportion to its expected gain. Returns null if no edit is left. */
+  private @Nullable GroupClass drawGroupClass() {
+    GroupClass drawn = null;
+    double totalGain = 0;
+    for (Category category : Category.values()) {
+      int editCount = best.listEdits(category).size();
+      for (int size = 1; size <= editCount; size *= 2) {
+        GroupClass groupClass = new GroupClass(category, size);
+        Results results = resultsByClass.getOrDefault(groupClass, Results.EMPTY);
+        double gain =
+            Base.estimateGain(category, size, editCount)
+                * (results.successCount() + PRIOR_SUCCESS_COUNT / Math.sqrt(size))
+                / (results.trialCount() + 1);
+        totalGain += gain;
+        drawn = random.nextDouble() * totalGain < gain ? groupClass : drawn;
+      }
     }
-    Map<Boolean, List<Edit>> editsByIsDetail =
-        best.edits().stream().collect(Collectors.partitioningBy(edit -> edit.value() < 1));
-    List<Edit> edits =
-        editsByIsDetail.getOrDefault(random.drawPercent(SETTING_TRIAL_PERCENT), List.of());
-    return edits.isEmpty() ? best.edits() : edits;
+    return drawn;
   }
 
-  /** Draws neighbours in {@code edits}, or those that have failed least. */
-  private List<Edit> drawGroup(List<Edit> edits) {
-    if (edits.isEmpty()) {
-      return edits;
-    }
-    // The logarithm of the size is uniform, because the best size is unknown.
-    int size = (int) Math.pow(1 + 0.75 * edits.size(), random.nextDouble());
+  /** Draws neighbouring edits, or those that have failed least. */
+  private List<Edit> drawGroup(GroupClass groupClass) {
+    List<Edit> edits = best.listEdits(groupClass.category());
+    int size =
+        (int)
+            random.drawBetween(
+                groupClass.minSize(), Math.min(edits.size(), 2 * groupClass.minSize() - 1));
     if (size > 1 && random.nextBoolean()) {
       int start = Math.max(0, random.nextInt(edits.size() + 1) - size);
       return edits.subList(start, start + size);
@@ -147,6 +214,15 @@ public final class RandomShrinker {
   }
 
   private synchronized void recordResult(Plan plan, @Nullable Base result) {
+    if (plan.groupClass() != null) {
+      boolean succeeded = result != null && result.measureSize() < plan.base().measureSize();
+      Results earlier = resultsByClass.getOrDefault(plan.groupClass(), Results.EMPTY);
+      resultsByClass.put(
+          plan.groupClass(),
+          new Results(
+              RESULT_DECAY * earlier.successCount() + (succeeded ? 1 : 0),
+              RESULT_DECAY * earlier.trialCount() + 1));
+    }
     if (result != null && result.measureSize() < best.measureSize()) {
       best = result;
       failureCount = 0;
