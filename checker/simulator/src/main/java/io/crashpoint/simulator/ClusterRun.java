@@ -1,5 +1,6 @@
 package io.crashpoint.simulator;
 
+import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterRestore;
@@ -107,6 +108,12 @@ final class ClusterRun {
     operator.disarmFaults(group.getCluster().getFaultInjector());
     String earlierStep = earlier == null ? null : earlier.finishSteps();
     return earlierStep == null ? runner.describeIncompleteStep() : earlierStep;
+  }
+
+  /** Returns the mechanism of the first violation of linearizability, or "". */
+  String describeAnomaly() {
+    ClientProcesses processes = clients.getProcesses();
+    return processes == null ? "" : processes.describeAnomaly();
   }
 
   void releaseResources() {

@@ -1,5 +1,6 @@
 package io.crashpoint.model.linearizability;
 
+import org.jspecify.annotations.Nullable;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.coverage.Precondition;
@@ -36,6 +37,7 @@ public final class ClientHistoryRules {
   private final Map<String, Long> firstWriteTimes = new HashMap<>();
 
   private final NavigableSet<Long> powerLossTimes = new TreeSet<>();
+  private @Nullable ClientAnomaly firstAnomaly;
   private long time;
   private long acknowledgedWriteCount;
   private boolean writeRead;
@@ -85,10 +87,20 @@ public final class ClientHistoryRules {
     if (response.result() == Event.OperationResult.SUCCEEDED) {
       countSuccess(call);
     }
-    Defect defect = history.isCheckDue() ? history.findDefect() : null;
+    Defect defect = history.isCheckDue() ? findDefect(history) : null;
     if (defect != null) {
       model.rejectEvent(client, defect, Comparison.UNKNOWN, Comparison.UNKNOWN);
     }
+  }
+
+  private @Nullable Defect findDefect(KeyHistory history) {
+    Defect defect = history.findDefect();
+    firstAnomaly = firstAnomaly == null ? history.getAnomaly() : firstAnomaly;
+    return defect;
+  }
+
+  public @Nullable ClientAnomaly getFirstAnomaly() {
+    return firstAnomaly;
   }
 
   /** Returns whether events may be missing or out of order, so that no history can be judged. */
@@ -117,7 +129,7 @@ public final class ClientHistoryRules {
     List<Violation> violations = new ArrayList<>();
     historiesByKey.forEach(
         (key, history) -> {
-          Defect defect = history.findDefect();
+          Defect defect = findDefect(history);
           Position last = lastResponsesByKey.get(key);
           if (last != null && defect != null) {
             violations.add(

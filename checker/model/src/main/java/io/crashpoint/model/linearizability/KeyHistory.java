@@ -80,6 +80,7 @@ final class KeyHistory {
   private int checkedCount;
   private boolean undecided;
   private boolean violated;
+  private @Nullable ClientAnomaly anomaly;
 
   KeyHistory(NavigableSet<Long> powerLossTimes) {
     this.powerLossTimes = powerLossTimes;
@@ -140,38 +141,46 @@ final class KeyHistory {
   /** Names the simplest anomaly that {@code culprit} shows. */
   private Defect explainResponse(Call culprit) {
     Operation operation = culprit.toOperation(culprit.endTime);
-    String text = describeCall(culprit);
     if (operation == null || (operation.kind() == Kind.MISMATCH && isValueFound(culprit))) {
-      return new Defect(
-          SubCase.REFUSED_WRITE_VISIBLE, "saw " + text + ", although its value was found");
+      return createDefect(SubCase.REFUSED_WRITE_VISIBLE, culprit, culprit, ", although its value was found");
     }
     String found = operation.getPriorValue();
     Call writer = found == null ? null : findWriter(found, culprit.endTime);
     if (found != null && writer == null) {
-      return new Defect(
-          SubCase.VALUE_NEVER_WRITTEN, "saw " + text + ", but no client had written that value");
+      return createDefect(SubCase.VALUE_NEVER_WRITTEN, culprit, null, ", but no client had written that value");
     }
     if (writer != null && writer.endTime < culprit.endTime && !isAcknowledgedWrite(writer)) {
-      return new Defect(
-          SubCase.REFUSED_WRITE_VISIBLE, "saw " + text + " after " + describeCall(writer));
+      return createDefect(SubCase.REFUSED_WRITE_VISIBLE, culprit, writer, " after " + describeCall(writer));
     }
     long writtenTime = writer == null ? findLastDeleteTime(culprit.endTime) : writer.endTime;
-    return calls.stream()
+    Call write = calls.stream()
         .filter(call -> call.startTime > writtenTime && call.endTime < culprit.startTime)
         .filter(KeyHistory::isAcknowledgedWrite)
         .max(Comparator.comparingLong(call -> call.endTime))
-        .map(
-            write ->
-                new Defect(
-                    powerLossTimes.subSet(write.startTime, culprit.endTime).isEmpty()
-                        ? SubCase.COMPLETED_WRITE_MISSING
-                        : SubCase.WRITE_MISSING_AFTER_POWER_LOSS,
-                    "saw " + text + ", which began after " + describeCall(write)))
-        .orElseGet(
-            () ->
-                new Defect(
-                    SubCase.NO_VALID_ORDER,
-                    "saw " + text + ", which no order of the operations on that key explains"));
+        .orElse(null);
+    if (write == null) {
+      return createDefect(SubCase.NO_VALID_ORDER, culprit, null, ", which no order of the operations on that key explains");
+    }
+    return createDefect(
+        powerLossTimes.subSet(write.startTime, culprit.endTime).isEmpty()
+            ? SubCase.COMPLETED_WRITE_MISSING
+            : SubCase.WRITE_MISSING_AFTER_POWER_LOSS,
+        culprit, write, ", which began after " + describeCall(write));
+  }
+
+  private Defect createDefect(SubCase subCase, Call culprit, @Nullable Call write, String reason) {
+    Operation operation = culprit.toOperation(culprit.endTime);
+    anomaly =
+        new ClientAnomaly(
+            subCase,
+            culprit.request,
+            Objects.requireNonNullElse(operation == null ? null : operation.getPriorValue(), ""),
+            write == null ? null : write.request);
+    return new Defect(subCase, "saw " + describeCall(culprit) + reason);
+  }
+
+  @Nullable ClientAnomaly getAnomaly() {
+    return anomaly;
   }
 
   private boolean isValueFound(Call write) {

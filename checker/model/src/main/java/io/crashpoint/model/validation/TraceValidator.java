@@ -1,5 +1,6 @@
 package io.crashpoint.model.validation;
 
+import io.crashpoint.model.linearizability.ClientAnomaly;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Rule;
@@ -333,6 +334,11 @@ public final class TraceValidator implements EventSink {
         List.copyOf(violations),
         coverage.getNodes(),
         List.copyOf(reasons));
+  }
+
+  /** Returns the operations behind the first violation of linearizability, or null. */
+  public @Nullable ClientAnomaly getClientAnomaly() {
+    return clientHistory.getFirstAnomaly();
   }
 
   /** Returns what {@code node} would owe if it crashed now. */

@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.client;
 
+import io.crashpoint.model.linearizability.ClientAnomaly;
+import java.util.Arrays;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.client.ClientPool.Reply;
 import io.crashpoint.simulator.client.ClientRequests.Request;
@@ -49,6 +51,7 @@ public final class ClientProcesses {
   private final List<ClientProcess> processes = new ArrayList<>();
   private final List<ClientPool> pools = new ArrayList<>();
   private final ClientOperator operator;
+  private final AnomalyDiagnosis diagnosis = new AnomalyDiagnosis();
   private String lastFailure = "";
 
   /** {@code leaderListener} receives each node that seems to lead. */
@@ -82,16 +85,21 @@ public final class ClientProcesses {
   public void startOperation(ClusterNode node, Consumer<Boolean> completion) {
     ClusterNode other = random.drawElement(group.getCluster().getNodes());
     boolean redirected = random.drawPercent(OTHER_NODE_PERCENT) && other.wasStarted();
-    submitRequest(redirected ? other : node, requests.drawRequest(), completion);
+    // If a run goes on after an anomaly, the final reads must show what became of its key.
+    ClientAnomaly anomaly = group.getValidator().getClientAnomaly();
+    Request request =
+        anomaly == null ? requests.drawRequest() : requests.createRead(anomaly.culprit().key());
+    submitRequest(redirected ? other : node, request, false, completion);
   }
 
   /** Writes a new key through {@code node}. */
   public void writeNewKey(ClusterNode node, int valueBytes, Consumer<Boolean> completion) {
-    submitRequest(node, requests.createWrite(valueBytes), completion);
+    submitRequest(node, requests.createWrite(valueBytes), false, completion);
   }
 
+  /** Makes one of the reads that follow the end of the faults. */
   public void readKey(ClusterNode node, String key, Consumer<Boolean> completion) {
-    submitRequest(node, requests.createRead(key), completion);
+    submitRequest(node, requests.createRead(key), true, completion);
   }
 
   /** Returns the keys that the final reads cover, including those of failed writes. */
@@ -108,7 +116,21 @@ public final class ClientProcesses {
     lastFailure = "";
   }
 
-  private void submitRequest(ClusterNode node, Request request, Consumer<Boolean> completion) {
+  /** Returns the mechanism of the first violation of linearizability, or "". */
+  public String describeAnomaly() {
+    ClientAnomaly anomaly = group.getValidator().getClientAnomaly();
+    return anomaly == null ? "" : diagnosis.describeAnomaly(anomaly);
+  }
+
+  private boolean isInMinority(ClusterNode node) {
+    int[] voters = NodeSet.toArray(group.getSavedVoters());
+    return Arrays.stream(voters)
+            .filter(voter -> group.getCluster().getNetwork().isConnected(node.getId(), voter))
+            .count()
+        <= voters.length / 2;
+  }
+
+  private void submitRequest(ClusterNode node, Request request, boolean isFinalRead, Consumer<Boolean> completion) {
     int processIndex = random.nextInt(PROCESS_COUNT);
     ClientPool pool = getPool(processIndex, node);
     if (!node.wasStarted() || !pool.hasCapacity()) {
@@ -116,24 +138,28 @@ public final class ClientProcesses {
       return;
     }
     requests.recordStart(request);
-    recordEvent(
-        processIndex,
+    Event.OperationStarted start =
         new Event.OperationStarted(
             request.callId(),
             node.getId(),
             request.kind(),
             request.key(),
             requests.getValueName(request.expected()),
-            requests.getValueName(request.value())));
+            requests.getValueName(request.value()));
+    diagnosis.recordStart(start, isInMinority(node));
+    recordEvent(processIndex, start);
     pool.submitCall(
         request::callClient,
         reply -> {
           OperationResult result = classifyReply(request, reply);
           requests.recordResult(request, result, reply.value());
-          recordEvent(
-              processIndex,
-              new Event.OperationEnded(
-                  request.callId(), result, requests.getValueName(reply.value())));
+          String valueName = requests.getValueName(reply.value());
+          if (result == OperationResult.REFUSED && reply.failure() != null) {
+            diagnosis.recordRefusal(request.callId(), reply.failure());
+          } else if (result == OperationResult.SUCCEEDED && isFinalRead) {
+            diagnosis.recordFinalRead(request.key(), valueName);
+          }
+          recordEvent(processIndex, new Event.OperationEnded(request.callId(), result, valueName));
           if (reply.failure() == null) {
             reportLeader(node, request, reply);
             node.withIncarnation(Incarnation::recordProgress);

@@ -54,6 +54,7 @@ public final class RunStatistics {
   private long loopGrantCount;
   private boolean recoveryFailed;
   private @Nullable String undecidedStall;
+  private String anomalyMechanism = "";
 
   RunStatistics() {}
 
@@ -366,5 +367,13 @@ public final class RunStatistics {
    */
   public long getLoopCost() {
     return loopGrantCount * EVENTS_PER_LOOP_BUDGET;
+  }
+
+  public void setAnomalyMechanism(String mechanism) {
+    anomalyMechanism = mechanism;
+  }
+
+  public String getAnomalyMechanism() {
+    return anomalyMechanism;
   }
 }

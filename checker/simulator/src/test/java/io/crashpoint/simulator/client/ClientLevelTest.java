@@ -3,6 +3,7 @@ package io.crashpoint.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -68,6 +69,25 @@ class ClientLevelTest {
     assertThat(runScript(1, "none", steps, RunListener.NONE).verdict()).isEqualTo(Verdict.PASS);
     assertThat(runScript(1, "ignores-old-deletes", steps, RunListener.NONE).violation().cause())
         .isEqualTo("completed-write-missing");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          1 | no-sync                | [{write: 20}, {crash: {nodes: A, kind: power-loss, loss: all}}, {restart: A}] | write lost after a power loss
+          1 | ignores-old-deletes    | [{write: 300}] | delete lost
+          3 | voter-is-stale         | [{wait: 1s}]   | write missing in some final reads
+          3 | isolated-voter-is-stale | [{write: 20}, {isolate: C}, {burst: {count: 20, nodes: C}}, {wait: 2s}] | stale read in a minority
+          1 | one-read-is-stale | [{write: 100}] | stale read in a majority
+          1 | size-limit-after-write | [{write: 40}], traffic: {value_bytes: 200} | refused-write-visible after refused
+          """)
+  void laterReadsTellBugsWithOneSubCaseApart(
+      int voterCount, String bug, String steps, String expectedMechanism) {
+    Scenario scenario = createScenario(TARGET, voterCount, bug, steps.replace(", traffic", "\ntraffic"));
+
+    assertThat(Simulation.diagnoseAnomaly(TARGET, scenario)).isEqualTo(expectedMechanism);
   }
 
   @Test
@@ -210,6 +230,11 @@ class ClientLevelTest {
 
   private static RunOutcome runScript(
       LoadedTarget target, int voterCount, String bug, String steps, RunListener listener) {
+    return Simulation.runScenario(target, createScenario(target, voterCount, bug, steps), listener);
+  }
+
+  private static Scenario createScenario(
+      LoadedTarget target, int voterCount, String bug, String steps) {
     String yaml =
         """
         cluster: {voters: %s, spares: 1}
@@ -220,7 +245,6 @@ class ClientLevelTest {
             .formatted(voterCount, bug, steps);
     ScenarioFactory factory =
         new ScenarioFactory(ConfigReader.parse("test.yaml", yaml), target.getTarget(), "0");
-    return Simulation.runScenario(
-        target, factory.createScenario(Schedule.createFresh(0, 1)), listener);
+    return factory.createScenario(Schedule.createFresh(0, 1));
   }
 }

@@ -29,6 +29,7 @@ public class FakeServer implements ServerTarget {
   private static final int MAX_REQUEST_LENGTH = 40;
   private static final String REFUSAL = "!";
   private static final Map<String, String> FIRST_ADDRESSES = new TreeMap<>();
+  private static int readCount;
 
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
@@ -87,7 +88,19 @@ public class FakeServer implements ServerTarget {
     }
     boolean stale =
         bug.equals("voter-is-stale") && request.startsWith("once") && !request.endsWith(";");
+    if (bug.equals("isolated-voter-is-stale") && !isLeaderReachable()) {
+      return request.endsWith(";") ? REFUSAL : "";
+    }
     return stale ? "" : sendRequest(ProcessEnvironment.getHostName(0), request);
+  }
+
+  private static boolean isLeaderReachable() {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(ProcessEnvironment.getHostName(0), PORT), 20);
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
   }
 
   /** A request is a key to read, or "KEY VALUE;". A crash may leave a part of a record. */
@@ -106,6 +119,9 @@ public class FakeServer implements ServerTarget {
           StandardOpenOption.APPEND,
           bug.equals("no-sync") ? StandardOpenOption.WRITE : StandardOpenOption.SYNC);
       return oversized ? REFUSAL : "";
+    }
+    if (bug.equals("one-read-is-stale") && request.equals("shared-0") && ++readCount == 5) {
+      return "";
     }
     if (bug.equals("no-reads")) {
       throw new IOException("reads are off");

@@ -108,6 +108,11 @@ public final class Attributor {
       RunOutcome outcome,
       @Nullable RunRecording recording) {
     Violation violation = Objects.requireNonNull(outcome.violation());
+    if (violation.rule() == Rule.NOT_LINEARIZABLE) {
+      return List.of(
+          CauseBuilder.createAnomaly(
+              new Symptom(violation, Simulation.diagnoseAnomaly(target, scenario))));
+    }
     if (violation.rule() == Rule.NO_PROGRESS
         && !outcome.failureSite().isEmpty()
         && !outcome.statistics().hasFailedRecovery()) {

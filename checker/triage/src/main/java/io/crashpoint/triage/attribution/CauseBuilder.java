@@ -232,6 +232,18 @@ final class CauseBuilder {
                 new Cause.Stack("exception or wait", Cause.StackKind.ACTION, eventIndex, frames)));
   }
 
+  /** The failure site of {@code anomaly} is what the clients went on to observe. */
+  static Cause createAnomaly(Symptom anomaly) {
+    String signature = anomaly.formatKey();
+    return new Cause(
+        sanitizeSignature(signature),
+        formatTitle(anomaly, signature),
+        "The clients' history has no sequential order: " + anomaly.failureSite() + ".",
+        "",
+        List.of(),
+        List.of());
+  }
+
   /** {@code signature} starts with the rule of {@code symptom}. */
   private static String formatTitle(Symptom symptom, String signature) {
     String consequence = Consequences.describeViolation(symptom.violation().rule());
