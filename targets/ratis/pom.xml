@@ -15,6 +15,7 @@
   <properties>
     <library.version>3.3.1</library.version>
     <target.directory>${crashpoint.home}/targets/ratis</target.directory>
+    <grpc.target.directory>${crashpoint.home}/targets/ratis-grpc</grpc.target.directory>
   </properties>
 
   <dependencies>
@@ -53,10 +54,50 @@
         </configuration>
       </plugin>
       <plugin>
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>select-grpc-classes</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/grpc-classes</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>${project.build.outputDirectory}</directory>
+                  <excludes>
+                    <exclude>META-INF/**</exclude>
+                    <exclude>org/apache/ratis/thirdparty/**</exclude>
+                  </excludes>
+                </resource>
+                <resource>
+                  <directory>src/main/grpc-resources</directory>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <configuration>
           <outputDirectory>${target.directory}/adapter</outputDirectory>
         </configuration>
+        <executions>
+          <execution>
+            <id>grpc-adapter</id>
+            <goals>
+              <goal>jar</goal>
+            </goals>
+            <configuration>
+              <classifier>grpc</classifier>
+              <classesDirectory>${project.build.directory}/grpc-classes</classesDirectory>
+              <outputDirectory>${grpc.target.directory}/adapter</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
@@ -87,6 +128,29 @@
             <configuration>
               <excludeArtifactIds>ratis-client,ratis-common,ratis-grpc,ratis-metrics,ratis-metrics-api,ratis-proto,ratis-server,ratis-server-api</excludeArtifactIds>
               <outputDirectory>${target.directory}/dependencies</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-grpc-library</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeGroupIds>org.apache.ratis</includeGroupIds>
+              <excludeArtifactIds>ratis-thirdparty-misc</excludeArtifactIds>
+              <outputDirectory>${grpc.target.directory}/library</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <id>copy-grpc-dependencies</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-dependencies</goal>
+            </goals>
+            <configuration>
+              <excludeArtifactIds>ratis-client,ratis-common,ratis-grpc,ratis-metrics,ratis-metrics-api,ratis-proto,ratis-server,ratis-server-api</excludeArtifactIds>
+              <outputDirectory>${grpc.target.directory}/dependencies</outputDirectory>
             </configuration>
           </execution>
         </executions>

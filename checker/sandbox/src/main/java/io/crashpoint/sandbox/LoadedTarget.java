@@ -105,9 +105,10 @@ public final class LoadedTarget implements Closeable {
     }
     // Without decoded messages, the rules about them would pass without having checked anything.
     if (target.usesSockets()
+        && target.getStreamDecoders() == null
         && target.getProtocolProfile().claimLevel().includes(ClaimLevel.MESSAGES)) {
       throw new IllegalArgumentException(
-          "target '%s' uses sockets and declares the claim level %s, but the checker does not decode their bytes; declare at most VOTERS"
+          "target '%s' uses sockets and declares the claim level %s, but nothing decodes their bytes; implement getStreamDecoders, or declare at most VOTERS"
               .formatted(bundle.name(), target.getProtocolProfile().claimLevel()));
     }
   }

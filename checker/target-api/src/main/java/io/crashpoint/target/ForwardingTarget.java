@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.target.optional.BackupTools;
 import io.crashpoint.trace.Configuration;
@@ -48,6 +49,11 @@ public abstract class ForwardingTarget implements Target {
   @Override
   public Set<String> getChangeableSettings() {
     return delegate.getChangeableSettings();
+  }
+
+  @Override
+  public StreamDecoder.@Nullable Factory getStreamDecoders() {
+    return delegate.getStreamDecoders();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crashpoint.target;
 
+import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.target.internal.DefaultFileRole;
 import io.crashpoint.target.internal.LibraryConstants;
 import io.crashpoint.target.internal.SocketInterception;
@@ -180,6 +181,11 @@ public interface TargetDeclarations {
    */
   default String getFileRole(String path) {
     return DefaultFileRole.computeRole(path);
+  }
+
+  /** Returns the decoders that a target with sockets needs for {@code MESSAGES}, or null. */
+  default StreamDecoder.@Nullable Factory getStreamDecoders() {
+    return null;
   }
 
   /**

@@ -33,6 +33,7 @@ public final class TcpEndpoint extends TcpSocket {
   private @Nullable InetSocketAddress remoteAddress;
   private @Nullable TcpEndpoint peer;
   private @Nullable TcpListener listener;
+  private @Nullable StreamObserver observer;
 
   /** Like errno in SO_ERROR, it fails only one call. */
   private @Nullable String pendingError;
@@ -101,6 +102,11 @@ public final class TcpEndpoint extends TcpSocket {
       return finReceived || aborted ? -1 : 0;
     }
     int byteCount = received.moveBytes(destination);
+    if (observer != null) {
+      byte[] bytes = new byte[byteCount];
+      destination.get(destination.position() - byteCount, bytes);
+      observer.observeRead(bytes, Objects.requireNonNull(Objects.requireNonNull(peer).observer));
+    }
     unreportedBytes += byteCount;
     if (unreportedBytes >= links.getBufferBytes() / 4 && !aborted) {
       sendQueue.addWindowUpdate(unreportedBytes);
@@ -153,6 +159,9 @@ public final class TcpEndpoint extends TcpSocket {
       resetConnection();
     }
     links.recordWrite(host.getId(), remoteHost.getId(), bytes);
+    if (observer != null) {
+      observer.observeWrite(bytes);
+    }
   }
 
   private String takeError() {
@@ -325,6 +334,9 @@ public final class TcpEndpoint extends TcpSocket {
       discardConnection();
     } else {
       sendQueue.addSegment(Kind.SYN_ACK);
+      int port = Objects.requireNonNull(localAddress).getPort();
+      observer = links.createObserver(host.getId(), remoteHost.getId(), port, false);
+      client.observer = links.createObserver(remoteHost.getId(), host.getId(), port, true);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.crashpoint.sandbox.tcp;
 
+import org.jspecify.annotations.Nullable;
+
 /** Connects a {@link TcpNetwork} to virtual time, to the run's link faults and to its trace. */
 public interface TcpLinks {
   /** Linux's shortest retransmission timeout. */
@@ -40,6 +42,12 @@ public interface TcpLinks {
    */
   default boolean drawBackoff(int sender, int receiver, long stallMicros) {
     return false;
+  }
+
+  /** Returns the observer of the end at {@code host} of a new connection, or null for both ends. */
+  default @Nullable StreamObserver createObserver(
+      int host, int remoteHost, int serverPort, boolean isClient) {
+    return null;
   }
 
   /** Called on the thread that has written {@code bytes} to another host. */

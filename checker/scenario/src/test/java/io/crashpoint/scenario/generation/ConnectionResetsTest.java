@@ -67,6 +67,28 @@ class ConnectionResetsTest {
   }
 
   @Test
+  void halfOfTheIsolationsBreakTheConnections() {
+    List<Step> steps =
+        generateSteps(
+            new TestTarget() {
+              @Override
+              public boolean usesSockets() {
+                return true;
+              }
+            });
+    long resetCount =
+        IntStream.range(1, steps.size())
+            .filter(
+                index ->
+                    steps.get(index - 1) instanceof Step.Isolate isolate
+                        && steps.get(index).equals(new Step.ResetConnections(isolate.nodes(), 0)))
+            .count();
+
+    assertThat((double) resetCount / steps.stream().filter(Step.Isolate.class::isInstance).count())
+        .isBetween(0.4, 0.6);
+  }
+
+  @Test
   void targetWithoutSocketsGetsNoReset() {
     assertThat(generateSteps(new TestTarget()))
         .anyMatch(Step.Redeliver.class::isInstance)
@@ -93,10 +115,12 @@ class ConnectionResetsTest {
         .noneMatch(step -> step instanceof Step.WaitFor wait && wait.event() == Trigger.CHUNK)
         .noneMatch(
             step -> step instanceof Step.Crash crash && crash.phase() == PhaseFilter.INSTALL);
-    int index = steps.indexOf(new Step.ResetConnections(Nodes.LEADER, 0));
-    assertThat(index).isPositive();
-    assertThat(List.of(steps.get(index - 2), steps.get(index + 1)))
-        .allMatch(Step.Burst.class::isInstance);
+    assertThat(IntStream.range(2, steps.size() - 1))
+        .anyMatch(
+            index ->
+                steps.get(index).equals(new Step.ResetConnections(Nodes.LEADER, 0))
+                    && steps.get(index - 2) instanceof Step.Burst
+                    && steps.get(index + 1) instanceof Step.Burst);
   }
 
   private static List<Step> generateSteps(Target target) {

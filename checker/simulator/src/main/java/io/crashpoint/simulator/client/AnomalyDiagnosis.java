@@ -61,11 +61,9 @@ final class AnomalyDiagnosis {
       return (write.value().isEmpty() ? "delete" : "write")
           + (finalValues.size() == 1 ? " lost" : " missing in some final reads")
           + (anomaly.subCase() == SubCase.WRITE_MISSING_AFTER_POWER_LOSS ? " after a power loss" : "");
-    } else if (finalValues.contains(write.value())) {
-      return minorityCallIds.contains(anomaly.culprit().callId())
-          ? "stale read in a minority"
-          : "stale read in a majority";
+    } else if (minorityCallIds.contains(anomaly.culprit().callId())) {
+      return "stale read in a minority";
     }
-    return subCase;
+    return finalValues.contains(write.value()) ? "stale read in a majority" : subCase;
   }
 }

@@ -1,5 +1,8 @@
 package io.crashpoint.simulator.cluster;
 
+import io.crashpoint.simulator.network.DecodedStream;
+import io.crashpoint.target.optional.StreamDecoder;
+import java.util.Objects;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
@@ -14,7 +17,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 
 /** Connects one node to the network, and converts payloads between the builds of an upgrade. */
-final class NodeTransport {
+final class NodeTransport implements DecodedStream.Owner {
 
   private final Network network;
   private final Recorder recorder;
@@ -29,6 +32,9 @@ final class NodeTransport {
     this.node = node;
     upgrading = context.getSetting(ClusterSettings.UPGRADE_FROM) != 0;
     encoded = context.scenario().settings().getValue(EnvironmentSettings.ENCODED_MESSAGES);
+    if (context.target().getTarget().getStreamDecoders() != null) {
+      network.getTcp().decodeStreams(node.getId(), this);
+    }
   }
 
   void sendMessage(
@@ -85,5 +91,30 @@ final class NodeTransport {
       return tagged.convertPayload(receiver, encoded);
     }
     return payload;
+  }
+
+  @Override
+  public StreamDecoder createDecoder(int serverPort, boolean isClient) {
+    return Objects.requireNonNull(node.getRunningTarget().getStreamDecoders())
+        .createDecoder(serverPort, isClient);
+  }
+
+  @Override
+  public boolean isRecovering() {
+    return node.getMembers().get(0).findReplica() != null
+        && !node.hasRecovered();
+  }
+
+  @Override
+  public void recordMessage(Event event) {
+    Replica replica = node.getMembers().get(0).findReplica();
+    if (replica != null) {
+      replica.recordEvent(event);
+    }
+  }
+
+  @Override
+  public void reportError(RuntimeException error) {
+    recorder.reportError(error);
   }
 }

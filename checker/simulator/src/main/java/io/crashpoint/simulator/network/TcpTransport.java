@@ -1,5 +1,9 @@
 package io.crashpoint.simulator.network;
 
+import io.crashpoint.sandbox.tcp.StreamObserver;
+import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import java.util.Map;
 import io.crashpoint.sandbox.tcp.TcpHost;
 import io.crashpoint.sandbox.tcp.TcpLinks;
 import io.crashpoint.sandbox.tcp.TcpNetwork;
@@ -44,6 +48,10 @@ public final class TcpTransport implements TcpLinks {
   private final Network network;
   private final TcpNetwork hosts = new TcpNetwork(this);
   private final List<WriteListener> listeners = new ArrayList<>();
+
+  /** By node; empty unless the target decodes its streams. */
+  private final Map<Integer, DecodedStream.Owner> streamOwners = new HashMap<>();
+
   private final KeyedRandom delays;
   private final KeyedRandom splits;
   private final KeyedRandom backoffs;
@@ -83,6 +91,28 @@ public final class TcpTransport implements TcpLinks {
     listeners.add(listener);
     return hosts.addHost(
         id < nodeCount ? ProcessEnvironment.getHostName(id) : "client-" + (id - nodeCount + 1));
+  }
+
+  /**
+   * Decodes the connections between {@code node} and other such nodes. They wait until the node has
+   * recovered, since an adapter cannot keep its library's own transport from the read-back.
+   */
+  public void decodeStreams(int node, DecodedStream.Owner owner) {
+    streamOwners.put(node, owner);
+  }
+
+  @Override
+  public @Nullable StreamObserver createObserver(
+      int host, int remoteHost, int serverPort, boolean isClient) {
+    DecodedStream.Owner owner = streamOwners.get(host);
+    return owner == null || host == remoteHost || !streamOwners.containsKey(remoteHost)
+        ? null
+        : new DecodedStream(network, owner, remoteHost, serverPort, isClient);
+  }
+
+  private boolean isRecovering(int node) {
+    DecodedStream.Owner owner = streamOwners.get(node);
+    return owner != null && owner.isRecovering();
   }
 
   /** Returns the id of {@code host} in a trace, where clients are the last nodes: Z, then Y. */
@@ -128,7 +158,7 @@ public final class TcpTransport implements TcpLinks {
   public boolean isBlocked(int sender, int receiver) {
     int lastHost = Math.max(sender, receiver);
     return lastHost < nodeCount
-        ? network.isBlocked(sender, receiver) || dropFilter.isDropped(sender, receiver)
+        ? network.isBlocked(sender, receiver) || dropFilter.isDropped(sender, receiver) || isRecovering(sender) || isRecovering(receiver)
         : lastHost == partitionedClient && network.isIsolated(Math.min(sender, receiver));
   }
 

@@ -1,5 +1,6 @@
 package io.crashpoint.targets.ratis.grpc;
 
+import java.util.function.IntFunction;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.Message;
 import java.util.HashMap;
@@ -22,6 +23,8 @@ public final class GrpcEndpoint {
 
   /** Each incarnation has its own static fields. */
   private static @Nullable GrpcEndpoint instance;
+
+  private static IntFunction<String> addressFormat = node -> ADDRESS_PREFIX + (node + 1);
 
   /** Gives the messages of a call their protocol meaning. */
   public interface CallObserver {
@@ -58,8 +61,13 @@ public final class GrpcEndpoint {
     return Objects.requireNonNull(instance);
   }
 
+  /** Gives this incarnation's peers the addresses of real sockets. */
+  public static void setAddressFormat(IntFunction<String> format) {
+    addressFormat = format;
+  }
+
   public static String formatAddress(int node) {
-    return ADDRESS_PREFIX + (node + 1);
+    return addressFormat.apply(node);
   }
 
   /** {@code address} is a result of {@link #formatAddress}. */

@@ -1,4 +1,4 @@
-# Needs grpc.patch. Ratis reconnects after resets and after the leader is killed.
+# Ratis reconnects after resets and after the leader is killed.
 version: 1
 runs: 1
 scenario_seed: 1
