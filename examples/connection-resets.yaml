@@ -1,4 +1,4 @@
-# Ratis reconnects after resets and after the leader is killed.
+# For a target with sockets, such as ratis-grpc: resets, an install, and a killed leader.
 version: 1
 runs: 1
 scenario_seed: 1
@@ -7,7 +7,11 @@ steps:
   - write: {count: 20, wait: false}
   - reset_connections: {nodes: A, after_bytes: 1KB}
   - write: 10
+  - isolate: C
   - reset_connections: all
-  - write: 10
+  - write: 40
+  - snapshot: all
+  - heal: C
+  - catch_up: C
   - crash: {nodes: leader, kind: process-kill}
   - write: 10

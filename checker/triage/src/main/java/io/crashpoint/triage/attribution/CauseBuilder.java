@@ -112,7 +112,10 @@ final class CauseBuilder {
         Cause.CRASH_WINDOW
             + " after "
             + action.formatKey()
-            + (removesData && symptom.failureSite().isEmpty() ? "" : ": " + symptom.formatRule()),
+            + (removesData && symptom.failureSite().isEmpty() ? "" : ": " + symptom.formatRule())
+            + (!removesData && symptom.violation().rule() == Rule.INCOHERENT_RECOVERY
+                ? history.getContext().getHistoryChanges().formatLastChange(action.getEventIndex())
+                : ""),
         "A " + crash + " after the " + action.formatKey(),
         "A %s right after the %s leaves a disk whose recovery breaks %s."
             .formatted(crash, action.getName(), getRuleId(symptom)),
@@ -202,6 +205,9 @@ final class CauseBuilder {
       signature += isWrongVoters ? "" : offender.formatSite();
       stacks.add(offender.createStack("offending", Cause.StackKind.ACTION));
       summary = "The " + offender.getName() + " breaks " + rule + "; no repair was found.";
+    }
+    if (observed.isWrongApply()) {
+      signature += context.getHistoryChanges().formatChangeSinceProgress();
     }
     if (change != null) {
       signature = rule + ": after " + change.getName();

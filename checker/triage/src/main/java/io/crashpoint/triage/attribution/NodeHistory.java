@@ -1,5 +1,6 @@
 package io.crashpoint.triage.attribution;
 
+import io.crashpoint.trace.Message;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
@@ -274,7 +275,9 @@ final class NodeHistory implements RunListener {
 
   private static boolean canChangeObligation(Event event) {
     if (event instanceof Event.MessageSent sent) {
-      return !ViolationContext.isHeartbeat(sent);
+      // A write to a socket has no term.
+      return !ViolationContext.isHeartbeat(sent)
+          && !(sent.message().kind() == Message.Kind.OTHER && sent.message().term() == 0);
     }
     return event instanceof Event.Claim
         || event instanceof Event.Recovered

@@ -49,6 +49,10 @@ record Symptom(Violation violation, String failureSite) {
         || violation.rule() == Rule.WRONG_RECOVERED_VOTERS;
   }
 
+  boolean isWrongApply() {
+    return violation.rule() == Rule.WRONG_APPLY || violation.rule() == Rule.SAVED_ENTRY_LOST;
+  }
+
   boolean isHang() {
     return failureSite.startsWith(FailureCause.ENDLESS_LOOP_PREFIX);
   }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Records what a node was doing at the event that broke a rule. It captures no disk. */
 final class ViolationContext implements RunListener {
   private static final class NodeState {
+    final HistoryChanges changes = new HistoryChanges();
     int incarnation;
     boolean recovered;
     final Map<String, NodeAction> lastChangesByGroup = new HashMap<>();
@@ -28,6 +29,7 @@ final class ViolationContext implements RunListener {
   }
 
   private final LoadedTarget target;
+  private final boolean hasOpaqueStreams;
   private final List<NodeState> nodes = new ArrayList<>();
   private @Nullable Violation violation;
   private @Nullable TraceValidator validator;
@@ -41,6 +43,8 @@ final class ViolationContext implements RunListener {
   /** Records up to the event of {@code violation}, or for null up to the run's first violation. */
   ViolationContext(LoadedTarget target, @Nullable Violation violation) {
     this.target = target;
+    hasOpaqueStreams =
+        target.getTarget().usesSockets() && target.getTarget().getStreamDecoders() == null;
     this.violation = violation;
   }
 
@@ -97,6 +101,9 @@ final class ViolationContext implements RunListener {
   }
 
   private void updateState(NodeState state, int incarnation, Event event) {
+    if (hasOpaqueStreams) {
+      state.changes.recordEvent(eventCount, incarnation, event);
+    }
     if (event instanceof Event.MessageSent sent) {
       if (!isHeartbeat(sent)) {
         state.lastChangesByGroup.remove(groupName);
@@ -153,6 +160,13 @@ final class ViolationContext implements RunListener {
     return violation == null || violation.node() < 0
         ? null
         : getState(violation.node()).lastChangesByGroup.get(groupName);
+  }
+
+  /** Returns those of the violating node. They are empty unless the target's streams are opaque. */
+  HistoryChanges getHistoryChanges() {
+    return violation == null || violation.node() < 0
+        ? new HistoryChanges()
+        : getState(violation.node()).changes;
   }
 
   /** Returns the library's frames of the exception that ended the violating incarnation, if any. */

@@ -54,6 +54,12 @@ final class ObservedPeer extends QuorumPeer {
             super.deserializeSnapshot(archive);
             reportInstall(Znodes.readCommands(this));
           }
+
+          @Override
+          public boolean truncateLog(long zxid) throws IOException {
+            nodeObserver.reportClaim(new Event.LogTruncated(zxid + 1));
+            return super.truncateLog(zxid);
+          }
         };
     // The properties refuse the values at which a short run uses each way to catch up.
     NodeSettings settings = environment.getSettings();
@@ -109,8 +115,8 @@ final class ObservedPeer extends QuorumPeer {
     super.setZooKeeperServer(server);
     if (server != null && pendingInstall != null) {
       nodeObserver.reportClaim(new Event.InstallFinished(pendingInstall, pendingInstall.index()));
-      pendingInstall = null;
     }
+    pendingInstall = null;
     if (leading != (server != null && leader != null)) {
       leading = !leading;
       nodeObserver.reportClaim(
