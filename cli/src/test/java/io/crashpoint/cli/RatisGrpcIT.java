@@ -3,28 +3,25 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.explorer.verification.CheckResult;
-import io.crashpoint.explorer.verification.TargetVerifier;
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.scenario.generation.ScenarioFactory;
-import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
-import java.util.List;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.util.EnumSet;
 import io.crashpoint.trace.Message;
-import io.crashpoint.model.Rule;
-
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 
 /** Checks Ratis on its real gRPC, whose streams the adapter decodes. */
+@Tag("long")
 class RatisGrpcIT {
   private static final Build BUILD =
       Build.loadBuild(TargetBundle.locate(Main.getHome(), "ratis-grpc", List.of()));
@@ -64,20 +61,20 @@ class RatisGrpcIT {
             Message.Kind.SNAPSHOT_RESPONSE);
   }
 
-  /** Ratis does not sync the rename of its vote, and only a decoded reply shows that promise. */
+  /** Ratis syncs no directory, and only a decoded reply shows what the node had promised. */
   @Test
-  void findsAVoteThatAPowerLossUndoes() {
+  void findsAnAcknowledgedEntryThatAPowerLossUndoes() {
     String script =
         """
         disk: {model: portable}
-        steps: [{elect: A}, {write: 1}, {elect: B}, {crash: {nodes: all, kind: power-loss, loss: all}}]
+        steps: [{elect: A}, {write: 3}, {catch_up: all}, {crash: {nodes: B, kind: power-loss, loss: all}}]
         """;
     RunOutcome outcome =
         Simulation.runScenario(
             BUILD.target(),
-            BUILD.createScenario(ConfigReader.parse("vote.yaml", script)),
+            BUILD.createScenario(ConfigReader.parse("loss.yaml", script)),
             RunListener.NONE);
 
-    assertThat(outcome.violation().rule()).isEqualTo(Rule.WRONG_RECOVERED_VOTE);
+    assertThat(outcome.violation().rule()).isEqualTo(Rule.DURABLE_ENTRY_LOST);
   }
 }

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator;
 
-import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.client.ClientProcesses;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterRestore;
 import io.crashpoint.simulator.cluster.ConsensusGroup;

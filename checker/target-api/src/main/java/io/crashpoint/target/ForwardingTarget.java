@@ -1,8 +1,8 @@
 package io.crashpoint.target;
 
-import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.target.optional.BackupTools;
+import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;

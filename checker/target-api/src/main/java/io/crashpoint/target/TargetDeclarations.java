@@ -1,10 +1,10 @@
 package io.crashpoint.target;
 
-import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.target.internal.DefaultFileRole;
 import io.crashpoint.target.internal.LibraryConstants;
 import io.crashpoint.target.internal.SocketInterception;
 import io.crashpoint.target.optional.BackupTools;
+import io.crashpoint.target.optional.StreamDecoder;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -1,6 +1,5 @@
 package io.crashpoint.model.linearizability;
 
-import org.jspecify.annotations.Nullable;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.coverage.Precondition;
@@ -18,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: the operations of client processes on each key have a sequential order that respects

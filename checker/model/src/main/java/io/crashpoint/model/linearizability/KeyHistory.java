@@ -142,30 +142,40 @@ final class KeyHistory {
   private Defect explainResponse(Call culprit) {
     Operation operation = culprit.toOperation(culprit.endTime);
     if (operation == null || (operation.kind() == Kind.MISMATCH && isValueFound(culprit))) {
-      return createDefect(SubCase.REFUSED_WRITE_VISIBLE, culprit, culprit, ", although its value was found");
+      return createDefect(
+          SubCase.REFUSED_WRITE_VISIBLE, culprit, culprit, ", although its value was found");
     }
     String found = operation.getPriorValue();
     Call writer = found == null ? null : findWriter(found, culprit.endTime);
     if (found != null && writer == null) {
-      return createDefect(SubCase.VALUE_NEVER_WRITTEN, culprit, null, ", but no client had written that value");
+      return createDefect(
+          SubCase.VALUE_NEVER_WRITTEN, culprit, null, ", but no client had written that value");
     }
     if (writer != null && writer.endTime < culprit.endTime && !isAcknowledgedWrite(writer)) {
-      return createDefect(SubCase.REFUSED_WRITE_VISIBLE, culprit, writer, " after " + describeCall(writer));
+      return createDefect(
+          SubCase.REFUSED_WRITE_VISIBLE, culprit, writer, " after " + describeCall(writer));
     }
     long writtenTime = writer == null ? findLastDeleteTime(culprit.endTime) : writer.endTime;
-    Call write = calls.stream()
-        .filter(call -> call.startTime > writtenTime && call.endTime < culprit.startTime)
-        .filter(KeyHistory::isAcknowledgedWrite)
-        .max(Comparator.comparingLong(call -> call.endTime))
-        .orElse(null);
+    Call write =
+        calls.stream()
+            .filter(call -> call.startTime > writtenTime && call.endTime < culprit.startTime)
+            .filter(KeyHistory::isAcknowledgedWrite)
+            .max(Comparator.comparingLong(call -> call.endTime))
+            .orElse(null);
     if (write == null) {
-      return createDefect(SubCase.NO_VALID_ORDER, culprit, null, ", which no order of the operations on that key explains");
+      return createDefect(
+          SubCase.NO_VALID_ORDER,
+          culprit,
+          null,
+          ", which no order of the operations on that key explains");
     }
     return createDefect(
         powerLossTimes.subSet(write.startTime, culprit.endTime).isEmpty()
             ? SubCase.COMPLETED_WRITE_MISSING
             : SubCase.WRITE_MISSING_AFTER_POWER_LOSS,
-        culprit, write, ", which began after " + describeCall(write));
+        culprit,
+        write,
+        ", which began after " + describeCall(write));
   }
 
   private Defect createDefect(SubCase subCase, Call culprit, @Nullable Call write, String reason) {

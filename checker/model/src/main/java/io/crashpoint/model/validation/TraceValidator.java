@@ -1,6 +1,5 @@
 package io.crashpoint.model.validation;
 
-import io.crashpoint.model.linearizability.ClientAnomaly;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Rule;
@@ -9,6 +8,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.claim.Vote;
 import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.model.linearizability.ClientAnomaly;
 import io.crashpoint.model.linearizability.ClientHistoryRules;
 import io.crashpoint.model.outcome.OutcomeModel;
 import io.crashpoint.model.partial.GapTracker;

@@ -56,11 +56,15 @@ final class AnomalyDiagnosis {
           VARIABLE_TEXT
               .matcher(refusalsByCallId.getOrDefault(write.callId(), "mismatch"))
               .replaceAll("N");
-      return subCase + " after " + reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+      return subCase
+          + " after "
+          + reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
     } else if (finalValues.contains(anomaly.foundValue())) {
       return (write.value().isEmpty() ? "delete" : "write")
           + (finalValues.size() == 1 ? " lost" : " missing in some final reads")
-          + (anomaly.subCase() == SubCase.WRITE_MISSING_AFTER_POWER_LOSS ? " after a power loss" : "");
+          + (anomaly.subCase() == SubCase.WRITE_MISSING_AFTER_POWER_LOSS
+              ? " after a power loss"
+              : "");
     } else if (minorityCallIds.contains(anomaly.culprit().callId())) {
       return "stale read in a minority";
     }

@@ -1,7 +1,6 @@
 package io.crashpoint.simulator.client;
 
 import io.crashpoint.model.linearizability.ClientAnomaly;
-import java.util.Arrays;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.client.ClientPool.Reply;
 import io.crashpoint.simulator.client.ClientRequests.Request;
@@ -16,6 +15,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Event.OperationResult;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -130,7 +130,8 @@ public final class ClientProcesses {
         <= voters.length / 2;
   }
 
-  private void submitRequest(ClusterNode node, Request request, boolean isFinalRead, Consumer<Boolean> completion) {
+  private void submitRequest(
+      ClusterNode node, Request request, boolean isFinalRead, Consumer<Boolean> completion) {
     int processIndex = random.nextInt(PROCESS_COUNT);
     ClientPool pool = getPool(processIndex, node);
     if (!node.wasStarted() || !pool.hasCapacity()) {

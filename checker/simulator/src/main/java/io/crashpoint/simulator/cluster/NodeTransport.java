@@ -1,20 +1,20 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.simulator.network.DecodedStream;
-import io.crashpoint.target.optional.StreamDecoder;
-import java.util.Objects;
 import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.deployment.BuildPayload;
+import io.crashpoint.simulator.network.DecodedStream;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
+import java.util.Objects;
 
 /** Connects one node to the network, and converts payloads between the builds of an upgrade. */
 final class NodeTransport implements DecodedStream.Owner {
@@ -101,8 +101,7 @@ final class NodeTransport implements DecodedStream.Owner {
 
   @Override
   public boolean isRecovering() {
-    return node.getMembers().get(0).findReplica() != null
-        && !node.hasRecovered();
+    return node.getMembers().get(0).findReplica() != null && !node.hasRecovered();
   }
 
   @Override

@@ -35,8 +35,9 @@ public final class DecodedStream implements StreamObserver {
 
   private record UnreadMessage(long writeOffset, long messageId, Message message) {}
 
-  private final Network network;
+  private final TcpTransport transport;
   private final Owner owner;
+  private final int node;
   private final int remoteNode;
   private final int serverPort;
   private final boolean isClient;
@@ -45,8 +46,15 @@ public final class DecodedStream implements StreamObserver {
   private long writtenByteCount;
   private long readByteCount;
 
-  DecodedStream(Network network, Owner owner, int remoteNode, int serverPort, boolean isClient) {
-    this.network = network;
+  DecodedStream(
+      TcpTransport transport,
+      Owner owner,
+      int node,
+      int remoteNode,
+      int serverPort,
+      boolean isClient) {
+    this.transport = transport;
+    this.node = node;
     this.owner = owner;
     this.remoteNode = remoteNode;
     this.serverPort = serverPort;
@@ -60,7 +68,7 @@ public final class DecodedStream implements StreamObserver {
   }
 
   private void recordSent(Message message) {
-    long messageId = network.createMessageId();
+    long messageId = transport.registerMessage(node, remoteNode, message);
     unreadMessages.add(new UnreadMessage(writtenByteCount, messageId, message));
     owner.recordMessage(new Event.MessageSent(messageId, remoteNode, message));
   }
@@ -87,7 +95,8 @@ public final class DecodedStream implements StreamObserver {
     } catch (IOException | RuntimeException exception) {
       owner.reportError(
           new IllegalStateException(
-              "the StreamDecoder of a connection to port %s threw %s".formatted(serverPort, exception),
+              "the StreamDecoder of a connection to port %s threw %s"
+                  .formatted(serverPort, exception),
               exception));
     } finally {
       PreemptionCalls.enablePreemption();

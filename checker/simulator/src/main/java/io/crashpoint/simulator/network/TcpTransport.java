@@ -1,9 +1,6 @@
 package io.crashpoint.simulator.network;
 
 import io.crashpoint.sandbox.tcp.StreamObserver;
-import org.jspecify.annotations.Nullable;
-import java.util.HashMap;
-import java.util.Map;
 import io.crashpoint.sandbox.tcp.TcpHost;
 import io.crashpoint.sandbox.tcp.TcpLinks;
 import io.crashpoint.sandbox.tcp.TcpNetwork;
@@ -17,8 +14,11 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The run's TCP network. It applies the partitions, delays and bandwidth of the {@link Network} to
@@ -107,7 +107,13 @@ public final class TcpTransport implements TcpLinks {
     DecodedStream.Owner owner = streamOwners.get(host);
     return owner == null || host == remoteHost || !streamOwners.containsKey(remoteHost)
         ? null
-        : new DecodedStream(network, owner, remoteHost, serverPort, isClient);
+        : new DecodedStream(this, owner, host, remoteHost, serverPort, isClient);
+  }
+
+  /** Returns the id of a decoded message, which the diagnosis of a stall then knows. */
+  long registerMessage(int sender, int receiver, Message message) {
+    network.getTraffic().recordMessage(sender, receiver, message, getNowMicros());
+    return network.createMessageId();
   }
 
   private boolean isRecovering(int node) {
@@ -158,7 +164,10 @@ public final class TcpTransport implements TcpLinks {
   public boolean isBlocked(int sender, int receiver) {
     int lastHost = Math.max(sender, receiver);
     return lastHost < nodeCount
-        ? network.isBlocked(sender, receiver) || dropFilter.isDropped(sender, receiver) || isRecovering(sender) || isRecovering(receiver)
+        ? network.isBlocked(sender, receiver)
+            || dropFilter.isDropped(sender, receiver)
+            || isRecovering(sender)
+            || isRecovering(receiver)
         : lastHost == partitionedClient && network.isIsolated(Math.min(sender, receiver));
   }
 

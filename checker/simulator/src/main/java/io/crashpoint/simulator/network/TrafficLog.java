@@ -23,11 +23,13 @@ public final class TrafficLog {
   }
 
   void recordPacket(Packet packet, long timeMicros) {
-    if (packet.groupId() != groupId) {
-      return;
+    if (packet.groupId() == groupId) {
+      recordMessage(packet.sender(), packet.receiver(), packet.message(), timeMicros);
     }
-    Message message = packet.message();
-    sentMicros[getIndex(packet.sender(), packet.receiver(), message.kind(), message.success())] =
+  }
+
+  void recordMessage(int sender, int receiver, Message message, long timeMicros) {
+    sentMicros[getIndex(sender, receiver, message.kind(), message.success())] =
         timeMicros;
   }
 

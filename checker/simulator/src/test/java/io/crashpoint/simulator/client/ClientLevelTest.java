@@ -3,13 +3,13 @@ package io.crashpoint.simulator.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;
@@ -85,7 +85,8 @@ class ClientLevelTest {
           """)
   void laterReadsTellBugsWithOneSubCaseApart(
       int voterCount, String bug, String steps, String expectedMechanism) {
-    Scenario scenario = createScenario(TARGET, voterCount, bug, steps.replace(", traffic", "\ntraffic"));
+    Scenario scenario =
+        createScenario(TARGET, voterCount, bug, steps.replace(", traffic", "\ntraffic"));
 
     assertThat(Simulation.diagnoseAnomaly(TARGET, scenario)).isEqualTo(expectedMechanism);
   }

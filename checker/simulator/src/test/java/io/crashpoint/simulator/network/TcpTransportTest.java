@@ -2,11 +2,6 @@ package io.crashpoint.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.target.optional.StreamDecoder;
-import io.crashpoint.trace.Message;
-import io.crashpoint.trace.Event;
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -29,6 +24,9 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.step.StepRunner;
 import io.crashpoint.simulator.workload.Clients;
+import io.crashpoint.target.optional.StreamDecoder;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -40,6 +38,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -300,6 +300,7 @@ class TcpTransportTest {
     readByte(nodeB, receiver);
     Event.MessageSent sent = (Event.MessageSent) events.get(0);
     assertThat(events).hasSize(1);
+    assertThat(cluster.getNetwork().getTraffic().hasSentTo(1, 0)).isTrue();
     readByte(nodeB, receiver);
 
     assertThat(events)

@@ -1,6 +1,5 @@
 package io.crashpoint.triage.attribution;
 
-import io.crashpoint.trace.Message;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
@@ -24,6 +23,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.Message;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -13,7 +13,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.TreeSet;
 
 /**
  * Ratis on the real gRPC and Netty, over simulated sockets. Its bundle lacks the classes with which

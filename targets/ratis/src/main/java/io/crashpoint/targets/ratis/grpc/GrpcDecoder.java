@@ -63,7 +63,10 @@ public final class GrpcDecoder implements StreamDecoder {
   private void startCall(int streamId, ByteString headerBlock) throws IOException {
     CharSequence path;
     try {
-      path = headersDecoder.decodeHeaders(streamId, Unpooled.wrappedBuffer(headerBlock.toByteArray())).path();
+      path =
+          headersDecoder
+              .decodeHeaders(streamId, Unpooled.wrappedBuffer(headerBlock.toByteArray()))
+              .path();
     } catch (Http2Exception exception) {
       throw new IOException("invalid headers in stream " + streamId, exception);
     }
@@ -92,7 +95,8 @@ public final class GrpcDecoder implements StreamDecoder {
     List<Message> decodeBytes(byte[] bytes) throws IOException {
       int skippedCount = Math.min(prefaceBytes, bytes.length);
       prefaceBytes -= skippedCount;
-      pending = pending.concat(ByteString.copyFrom(bytes, skippedCount, bytes.length - skippedCount));
+      pending =
+          pending.concat(ByteString.copyFrom(bytes, skippedCount, bytes.length - skippedCount));
       List<Message> messages = new ArrayList<>();
       while (pending.size() >= FRAME_HEADER_BYTES) {
         int end = FRAME_HEADER_BYTES + (readInteger(pending, 0) >>> Byte.SIZE);
@@ -122,7 +126,8 @@ public final class GrpcDecoder implements StreamDecoder {
         dataByStreamId.put(streamId, data);
       } else if (carriesRequests
           && (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION)) {
-        headerBlock = headerBlock.concat(payload.substring(flags.priorityPresent() ? PRIORITY_BYTES : 0));
+        headerBlock =
+            headerBlock.concat(payload.substring(flags.priorityPresent() ? PRIORITY_BYTES : 0));
         if (flags.endOfHeaders()) {
           startCall(streamId, headerBlock);
           headerBlock = ByteString.EMPTY;

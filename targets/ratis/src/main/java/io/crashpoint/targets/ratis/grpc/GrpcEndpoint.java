@@ -1,6 +1,5 @@
 package io.crashpoint.targets.ratis.grpc;
 
-import java.util.function.IntFunction;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.trace.Message;
 import java.util.HashMap;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.IntFunction;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Server;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
