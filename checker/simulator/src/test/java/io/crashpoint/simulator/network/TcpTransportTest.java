@@ -19,6 +19,7 @@ import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.run.RunContext;
@@ -47,41 +48,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Injects faults into a connection from node A to node B. */
-class TcpTransportTest {
-  private static final LoadedTarget TARGET =
-      FakeRuns.loadTarget("threads=simulated\nsockets=simulated", List.of());
-  private static final int PORT = 7000;
-
-  private RunContext context;
-  private Recorder recorder;
-  private Cluster cluster;
-  private ConsensusGroup group;
-  private ClusterNode nodeA;
-  private ClusterNode nodeB;
-  private ServerSocket listener;
-  private Socket client;
-  private Socket server;
-
-  private void connectNodes(String yaml) {
-    context =
-        RunContext.create(
-            TARGET, FakeRuns.createScenario("steps: [settle]\n" + yaml), new PagePool(0));
-    recorder = new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
-    cluster = new Cluster(context, recorder);
-    group = cluster.addFirstGroup();
-    nodeA = cluster.getNode(0);
-    nodeB = cluster.getNode(1);
-    cluster.startNewNodes(0b11);
-    listener = startCall(nodeB, () -> new SimulatedServerSocket(PORT)).getNow(null);
-    client = startCall(nodeA, TcpTransportTest::connectToB).getNow(null);
-    server = startCall(nodeB, listener::accept).getNow(null);
-  }
-
-  @AfterEach
-  void releaseResources() {
-    cluster.releaseResources();
-  }
-
+class TcpTransportTest extends ConnectedNodes {
   @Test
   void hostsSeeEachOthersAddresses() throws IOException {
     connectNodes("");
@@ -114,7 +81,7 @@ class TcpTransportTest {
 
     assertThat(startCall(nodeA, () -> client.getInputStream().readAllBytes()))
         .isCompletedWithValueMatching(bytes -> bytes.length == 2);
-    assertFailure(startCall(nodeA, TcpTransportTest::connectToB), "Connection refused");
+    assertFailure(startCall(nodeA, ConnectedNodes::connectToB), "Connection refused");
   }
 
   @Test
@@ -124,7 +91,7 @@ class TcpTransportTest {
     nodeB.start();
 
     assertThat(startCall(nodeB, () -> new SimulatedServerSocket(PORT))).isCompleted();
-    assertThat(startCall(nodeA, TcpTransportTest::connectToB)).isCompleted();
+    assertThat(startCall(nodeA, ConnectedNodes::connectToB)).isCompleted();
   }
 
   @Test
@@ -226,7 +193,7 @@ class TcpTransportTest {
     cluster.getNetwork().blockLinks(0b01, 0b10);
     writeBytes(nodeA, client, new byte[] {7});
     CompletableFuture<?> read = readByte(nodeB, server);
-    CompletableFuture<?> connect = startCall(nodeA, TcpTransportTest::connectToB);
+    CompletableFuture<?> connect = startCall(nodeA, ConnectedNodes::connectToB);
     advanceSeconds(130);
     assertThat(read).isNotDone();
     assertFailure(connect, "Connection timed out");
@@ -287,77 +254,12 @@ class TcpTransportTest {
   }
 
   @Test
-  void decodedMessageIsSentWithItsLastByteAndReceivedWithItsLastWrite() {
-    connectNodes("");
-    List<Event> events = new ArrayList<>();
-    decodeLines(events, () -> false);
-    Socket sender = startCall(nodeA, TcpTransportTest::connectToB).getNow(null);
-    Socket receiver = startCall(nodeB, listener::accept).getNow(null);
-
-    writeBytes(nodeA, sender, new byte[] {1});
-    assertThat(events).isEmpty();
-    writeBytes(nodeA, sender, new byte[] {2, '\n'});
-    readByte(nodeB, receiver);
-    Event.MessageSent sent = (Event.MessageSent) events.get(0);
-    assertThat(events).hasSize(1);
-    assertThat(cluster.getNetwork().getTraffic().hasSentTo(1, 0)).isTrue();
-    readByte(nodeB, receiver);
-
-    assertThat(events)
-        .containsExactly(sent, new Event.MessageReceived(sent.messageId(), 0, sent.message()));
-  }
-
-  @Test
-  void decodedConnectionWaitsForTheRecovery() {
-    connectNodes("");
-    AtomicBoolean recovering = new AtomicBoolean(true);
-    decodeLines(new ArrayList<>(), recovering::get);
-    CompletableFuture<Socket> connect = startCall(nodeA, TcpTransportTest::connectToB);
-    assertThat(connect).isNotDone();
-
-    recovering.set(false);
-    advanceSeconds(1);
-
-    assertThat(connect).isCompleted();
-  }
-
-  private void decodeLines(List<Event> events, BooleanSupplier recovering) {
-    DecodedStream.Owner owner =
-        new DecodedStream.Owner() {
-          @Override
-          public StreamDecoder createDecoder(int serverPort, boolean isClient) {
-            return bytes ->
-                bytes[bytes.length - 1] == '\n'
-                    ? List.of(new Message(Message.Kind.HEARTBEAT, 1, 0, 0, false))
-                    : List.of();
-          }
-
-          @Override
-          public boolean isRecovering() {
-            return recovering.getAsBoolean();
-          }
-
-          @Override
-          public void recordMessage(Event event) {
-            events.add(event);
-          }
-
-          @Override
-          public void reportError(RuntimeException error) {
-            throw error;
-          }
-        };
-    cluster.getNetwork().getTcp().decodeStreams(0, owner);
-    cluster.getNetwork().getTcp().decodeStreams(1, owner);
-  }
-
-  @Test
   void serverAcceptsNoConnectionWhoseReplyIsBlocked() throws IOException {
     connectNodes("");
     cluster.getNetwork().blockLinks(0b10, 0b01);
     listener.setSoTimeout(1_000);
 
-    assertThat(startCall(nodeA, TcpTransportTest::connectToB)).isNotDone();
+    assertThat(startCall(nodeA, ConnectedNodes::connectToB)).isNotDone();
     assertFailure(startCall(nodeB, listener::accept), "Accept timed out");
   }
 
@@ -442,7 +344,7 @@ class TcpTransportTest {
   void clientProcessOutlivesItsServerAndReachesAnIsolatedOne() {
     connectNodes("");
     Incarnation process = cluster.startClientProcess().getIncarnation();
-    Socket first = startCall(process, TcpTransportTest::connectToB).getNow(null);
+    Socket first = startCall(process, ConnectedNodes::connectToB).getNow(null);
     Socket accepted = startCall(nodeB, listener::accept).getNow(null);
     writeBytes(nodeB, accepted, new byte[] {4});
 
@@ -453,7 +355,7 @@ class TcpTransportTest {
 
     assertThat(startCall(process, () -> first.getInputStream().readAllBytes()).getNow(null))
         .containsExactly(4);
-    assertThat(startCall(process, TcpTransportTest::connectToB)).isCompleted();
+    assertThat(startCall(process, ConnectedNodes::connectToB)).isCompleted();
   }
 
   @Test
@@ -493,58 +395,4 @@ class TcpTransportTest {
     assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
   }
 
-  private void runStep(Step step) {
-    new StepRunner(context, group, new Clients(context, group), recorder).runStep(step, 0);
-  }
-
-  private static Socket connectToB() throws IOException {
-    return new SimulatedSocket("node-b", PORT);
-  }
-
-  private void crashNode(ClusterNode node, FaultKind kind) {
-    cluster.crashNodes(
-        List.of(node), new FaultEffect(kind, Loss.ALL, Duration.ofHours(1), Nodes.NONE));
-  }
-
-  private CompletableFuture<Integer> readByte(ClusterNode node, Socket socket) {
-    return startCall(node, () -> socket.getInputStream().read());
-  }
-
-  private CompletableFuture<?> writeBytes(ClusterNode node, Socket socket, byte[] bytes) {
-    return startCall(
-        node,
-        () -> {
-          socket.getOutputStream().write(bytes);
-          return socket;
-        });
-  }
-
-  private <T> CompletableFuture<T> startCall(ClusterNode node, Callable<T> call) {
-    return startCall(node.findIncarnation(), call);
-  }
-
-  /** Makes {@code call} in {@code process}, and lets two seconds pass. */
-  private <T> CompletableFuture<T> startCall(Incarnation process, Callable<T> call) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    process.submitTask(
-        () -> {
-          try {
-            result.complete(call.call());
-          } catch (Exception exception) {
-            result.completeExceptionally(exception);
-          }
-        });
-    advanceSeconds(2);
-    return result;
-  }
-
-  private void advanceSeconds(long seconds) {
-    context.queue().advanceTime(seconds * 1_000_000);
-    assertThat(context.queue().isHalted()).isFalse();
-  }
-
-  private static void assertFailure(CompletableFuture<?> result, String expectedMessage) {
-    assertThat(result.handle((value, failure) -> String.valueOf(failure)).getNow("blocked"))
-        .endsWith(expectedMessage);
-  }
 }
