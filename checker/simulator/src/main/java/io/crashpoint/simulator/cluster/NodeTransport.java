@@ -101,7 +101,7 @@ final class NodeTransport implements DecodedStream.Owner {
 
   @Override
   public boolean isRecovering() {
-    return node.getMembers().get(0).findReplica() != null && !node.hasRecovered();
+    return node.isRecovering();
   }
 
   @Override

@@ -29,8 +29,7 @@ public final class TrafficLog {
   }
 
   void recordMessage(int sender, int receiver, Message message, long timeMicros) {
-    sentMicros[getIndex(sender, receiver, message.kind(), message.success())] =
-        timeMicros;
+    sentMicros[getIndex(sender, receiver, message.kind(), message.success())] = timeMicros;
   }
 
   /**

@@ -2,47 +2,26 @@ package io.crashpoint.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.device.PagePool;
-import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.names.NameCalls;
 import io.crashpoint.sandbox.sockets.SimulatedServerSocket;
 import io.crashpoint.sandbox.sockets.SimulatedSocket;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
-import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.Trigger;
-import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
-import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.fake.FakeRuns;
-import io.crashpoint.simulator.fault.FaultPolicy;
 import io.crashpoint.simulator.node.Incarnation;
-import io.crashpoint.simulator.node.Replica;
-import io.crashpoint.simulator.recording.Recorder;
-import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.simulator.step.StepRunner;
-import io.crashpoint.simulator.workload.Clients;
-import io.crashpoint.target.optional.StreamDecoder;
-import io.crashpoint.trace.Event;
-import io.crashpoint.trace.Message;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import jdk.net.ExtendedSocketOptions;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -394,5 +373,4 @@ class TcpTransportTest extends ConnectedNodes {
 
     assertThat(digests.get(0)).isEqualTo(digests.get(1)).isNotEqualTo(digests.get(2));
   }
-
 }

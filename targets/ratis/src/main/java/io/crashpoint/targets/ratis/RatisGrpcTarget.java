@@ -44,6 +44,12 @@ public final class RatisGrpcTarget extends ForwardingTarget {
     return choices;
   }
 
+  /** A decoded message belongs to the first group. */
+  @Override
+  public boolean hostsGroups() {
+    return false;
+  }
+
   @Override
   public StreamDecoder.Factory getStreamDecoders() {
     return (serverPort, isClient) -> new GrpcDecoder(isClient);
