@@ -35,8 +35,11 @@ final class RecentExceptions {
   private static final Pattern PLATFORM_CLASSES =
       Pattern.compile("(java|jdk|sun|simulated|io\\.crashpoint\\.(disk|sandbox))\\..*");
 
+  /**
+   * The stack of a continuation ends with the frames of its carrier, which may be in a real pool.
+   */
   private static final Pattern POOL_CLASSES =
-      Pattern.compile(".*\\.concurrent\\.(ThreadPoolExecutor|ForkJoinPool)");
+      Pattern.compile("(?!java\\.).*\\.concurrent\\.(ThreadPoolExecutor|ForkJoinPool)");
 
   private static final Set<String> EXPECTED_EXCEPTION_NAMES =
       Set.of("CancellationException", "RejectedExecutionException");

@@ -20,6 +20,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -257,6 +260,21 @@ class NodeThreadsTest {
         runProgram(SIMULATED, program, "steps: [settle]", Capability.LINEARIZABLE_READS);
     assertThat(outcome.violation().message()).contains(message);
     assertThat(outcome.failureSite()).endsWith(site);
+  }
+
+  @Test
+  void stallHasTheSameMechanismOnAThreadOfARealPool() throws Exception {
+    ExecutorService pool = Executors.newSingleThreadExecutor();
+    try {
+      Future<RunOutcome> outcome =
+          pool.submit(
+              () ->
+                  runProgram(
+                      SIMULATED, "retryTwice", "steps: [settle]", Capability.LINEARIZABLE_READS));
+      assertThat(outcome.get().failureSite()).contains("it threw").endsWith("retryAppend");
+    } finally {
+      pool.shutdown();
+    }
   }
 
   @Test
