@@ -25,7 +25,20 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Formats summary.json and the lines of runs.ndjson. */
+/**
+ * Formats summary.json and the lines of runs.ndjson. docs/reports.md describes the main fields.
+ * These others do not explain themselves:
+ *
+ * <ul>
+ *   <li>{@code runs.retried} counts tasks.
+ *   <li>{@code library_coverage} is absent if --fail-fast stopped the campaign.
+ *   <li>{@code recent_growth} is what about the last half of the runs added.
+ *   <li>The {@code event_sequences} of a generator are those that it reached first.
+ *   <li>The {@code id} of a group is that of its most frequent finding.
+ *   <li>A finding's {@code crash_count} includes I/O errors and slow calls, its {@code config} is
+ *       the file that its seed needs, and its first suspected location is the most likely.
+ * </ul>
+ */
 public final class SummaryWriter {
   public static final int FORMAT_VERSION = 1;
 

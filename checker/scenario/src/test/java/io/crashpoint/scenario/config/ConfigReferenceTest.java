@@ -14,11 +14,15 @@ import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Parameter;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -37,29 +41,28 @@ class ConfigReferenceTest {
         replaceTable(
             text,
             "options",
-            "Key | Values | Default | Meaning",
+            "Key | Default | Meaning",
             Option.listOptions().stream()
                 .map(
                     option ->
                         List.of(
                             quoteCode(option.getKey()),
-                            describeType(option.getType()),
                             option.getDefaultText(),
-                            option.getDescription())));
+                            option.getDescription() + describeChoices(option.getType()))));
     text =
         replaceTable(
             text,
             "settings",
-            "Key | Values | Scripted | Generated | Meaning",
+            "Key | Scripted | Generated | Meaning",
             Settings.listSettings().stream()
+                .sorted(Comparator.comparing(ConfigReferenceTest::getSection))
                 .map(
                     setting ->
                         List.of(
                             quoteCode(setting.getKey()),
-                            describeType(setting.getType()),
                             formatDefaults(setting, Setting.Defaults.SIMPLEST),
                             formatDefaults(setting, Setting.Defaults.GENERATED),
-                            setting.getDescription())));
+                            setting.getDescription() + describeChoices(setting.getType()))));
     text =
         replaceTable(
             text,
@@ -71,23 +74,21 @@ class ConfigReferenceTest {
                         List.of(
                             quoteCode(action.getKey()),
                             action.getParameters().stream()
-                                .map(parameter -> quoteCode(parameter.key()))
+                                .map(ConfigReferenceTest::formatParameter)
                                 .collect(Collectors.joining(", ")),
                             action.getDescription())));
     text =
         replaceTable(
             text,
             "parameters",
-            "Parameter | Values | Default",
+            "Parameter | Values",
             Arrays.stream(Action.values())
                 .flatMap(action -> action.getParameters().stream())
                 .distinct()
+                .filter(parameter -> !listChoices(parameter.type()).isEmpty())
                 .map(
                     parameter ->
-                        List.of(
-                            quoteCode(parameter.key()),
-                            describeType(parameter.type()),
-                            formatDefault(parameter))));
+                        List.of(quoteCode(parameter.key()), listChoices(parameter.type()))));
     text =
         replaceSection(
             text,
@@ -130,6 +131,22 @@ class ConfigReferenceTest {
     assertThat(listSchemaErrors(text)).isNotEmpty();
   }
 
+  @Test
+  void readerAcceptsEveryScriptOfTheManual() throws IOException {
+    List<String> scripts = new ArrayList<>();
+    try (DirectoryStream<Path> pages = Files.newDirectoryStream(ROOT.resolve("docs"), "*.md")) {
+      for (Path page : pages) {
+        Pattern.compile("```yaml\n(.*?)```", Pattern.DOTALL)
+            .matcher(Files.readString(page))
+            .results()
+            .map(match -> match.group(1))
+            .filter(text -> text.contains("steps:") || text.contains("profiles:"))
+            .forEach(scripts::add);
+      }
+    }
+    assertThat(scripts).isNotEmpty().allSatisfy(text -> ConfigReader.parse("manual.yaml", text));
+  }
+
   private static Set<?> listSchemaErrors(String yaml) throws IOException {
     JsonSchema schema =
         JsonSchemaFactory.getInstance(SpecVersion.VersionFlag.V202012)
@@ -139,8 +156,14 @@ class ConfigReferenceTest {
     return schema.validate(new ObjectMapper().writeValueAsString(document), InputFormat.JSON);
   }
 
-  private static <T> String formatDefault(Parameter<T> parameter) {
-    return parameter.type().format(parameter.defaultValue());
+  private static <T> String formatParameter(Parameter<T> parameter) {
+    String defaultText = parameter.type().format(parameter.defaultValue());
+    return quoteCode(parameter.key() + (defaultText.isEmpty() ? "" : "=" + defaultText));
+  }
+
+  /** Returns the part of the key before its dot, or "" for a key at the top level. */
+  private static String getSection(Setting<?> setting) {
+    return setting.getKey().substring(0, setting.getKey().indexOf('.') + 1);
   }
 
   private static <T> String formatDefaults(Setting<T> setting, Setting.Defaults kind) {
@@ -150,14 +173,16 @@ class ConfigReferenceTest {
         .collect(Collectors.joining(", "));
   }
 
-  /** Omits the words that the bounds or the choices imply. */
-  private static String describeType(ValueType<?> type) {
-    return type.describe()
-        .replace("one of false, true", "boolean")
-        .replaceFirst("^a(n integer)? percentage from (\\d+) to (\\d+)$", "$2-$3%")
-        .replaceFirst("^(?:an integer|a duration) from (\\S+) to (\\S+)$", "$1-$2")
-        .replaceFirst("^a size from (\\S+) to (\\S+)$", "size, $1-$2")
-        .replaceFirst("^one of ", "");
+  private static String describeChoices(ValueType<?> type) {
+    String choices = listChoices(type);
+    return choices.isEmpty() ? "" : " One of " + choices + ".";
+  }
+
+  /** Returns "" unless {@code type} is an enumeration. The schema describes the other types. */
+  private static String listChoices(ValueType<?> type) {
+    return type instanceof ValueType.Names<?> names && !type.equals(ValueType.BOOLEAN)
+        ? String.join(", ", names.names())
+        : "";
   }
 
   private static String quoteCode(String text) {

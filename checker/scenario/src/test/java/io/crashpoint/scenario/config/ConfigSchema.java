@@ -148,6 +148,7 @@ final class ConfigSchema {
           .put("maximum", quantity.maximum() / factor);
     } else if (type instanceof Quantity<?> quantity) {
       node.putArray("type").add("integer").add("string");
+      node.put("title", type.describe());
       node.put(
           "pattern",
           quantity.units().stream()
