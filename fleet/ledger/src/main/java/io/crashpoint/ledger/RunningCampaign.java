@@ -380,14 +380,19 @@ final class RunningCampaign {
         : task.failure;
   }
 
-  /** Sets the task counts, and returns the number of open tasks that meet {@code condition}. */
+  /**
+   * Sets the task counts, and returns the number of tasks that meet {@code condition}, which no
+   * leased task may. Every cycle calls this, so it reads only the rows of the index
+   * open_task_pending.
+   */
   private int countTasks(String condition) throws SQLException {
     return transaction
         .queryFirst(
             """
-        SELECT count(*) FILTER (WHERE worker_id <> ''), count(*) FILTER (WHERE %1$s), count(*) FILTER (WHERE stopping),
+        SELECT (SELECT count(*) FROM open_task WHERE campaign_id = ?) - count(*) FILTER (WHERE worker_id = ''),
+          count(*) FILTER (WHERE %1$s), count(*) FILTER (WHERE stopping),
           count(*) FILTER (WHERE %1$s AND id <= ?), count(*) FILTER (WHERE %2$s)
-        FROM open_task WHERE campaign_id = ?
+        FROM open_task WHERE campaign_id = ? AND (worker_id = '' OR straggling OR stopping)
         """
                 .formatted(OpenTask.QUEUED, condition),
             row -> {
@@ -397,6 +402,7 @@ final class RunningCampaign {
               mergeQueued = row.getInt(4) > 0;
               return row.getInt(5);
             },
+            id,
             TaskKey.LAST_MERGE_ID,
             id)
         .orElseThrow();

@@ -109,6 +109,9 @@ final class Schema {
           ALTER TABLE waiting_outcome RENAME COLUMN late_summary TO summary;
           ALTER TABLE finished_task ADD COLUMN run_count BIGINT NOT NULL DEFAULT 0;
           ALTER TABLE finished_task ADD COLUMN error_count BIGINT NOT NULL DEFAULT 0;
+          CREATE INDEX open_task_pending ON open_task (campaign_id) WHERE worker_id = '' OR straggling OR stopping;
+          CREATE INDEX worker_by_checker ON worker (checker_id);
+          CREATE INDEX worker_with_free_thread ON worker (checker_id, free_thread_count) WHERE free_thread_count > 0;
           CREATE INDEX artifact_by_upload ON artifact (uploaded_at, hash);
           CREATE INDEX campaign_by_creation ON campaign (created_at, id);
           CREATE TABLE team (

@@ -96,8 +96,9 @@ final class WorkerTable {
   Totals countWorkers() throws SQLException {
     return transaction
         .queryFirst(
-            "SELECT count(*), sum(free_thread_count) FROM worker WHERE checker_id = ?",
+            "SELECT (SELECT count(*) FROM worker WHERE checker_id = ?), sum(free_thread_count) FROM worker WHERE checker_id = ? AND free_thread_count > 0",
             row -> new Totals(row.getInt(1), row.getLong(2)),
+            checkerId,
             checkerId)
         .orElseThrow();
   }

@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +30,7 @@ public final class FileReplicator {
   static final long RETAINED_VERSION_COUNT = 1_000;
 
   private static final long POLL_INTERVAL_MILLIS = 100;
+  private static final long VERIFIED_BYTES_PER_CALL = 1 << 20;
 
   private final Membership membership;
   private final HashedFiles files;
@@ -44,6 +47,8 @@ public final class FileReplicator {
   private final Map<String, Long> retainedVersions = new HashMap<>();
 
   private int backupCount;
+  private final Queue<String> unverifiedHashes = new ArrayDeque<>();
+  private long verificationCreditBytes;
 
   FileReplicator(
       Membership membership,
@@ -139,6 +144,21 @@ public final class FileReplicator {
       saveFile(hash, new ByteArrayInputStream(content));
     }
     return content;
+  }
+
+  /**
+   * Verifies the next files in turn, {@link #VERIFIED_BYTES_PER_CALL} on average. A damaged one is
+   * deleted, and so fetched again while another member still has an intact copy.
+   */
+  void verifyNextFiles() throws IOException {
+    verificationCreditBytes = Math.min(0, verificationCreditBytes) + VERIFIED_BYTES_PER_CALL;
+    if (unverifiedHashes.isEmpty()) {
+      unverifiedHashes.addAll(files.listHashes());
+    }
+    while (verificationCreditBytes > 0 && !unverifiedHashes.isEmpty()) {
+      byte[] content = files.readFile(unverifiedHashes.remove());
+      verificationCreditBytes -= content == null ? 0 : content.length;
+    }
   }
 
   /** Tries to fetch each missing file of {@code namedHashes}, and then throws the last failure. */

@@ -224,7 +224,10 @@ public final class ReplicatedDatabase implements Database {
     return callLedger(() -> state.listNamedFiles().hashes());
   }
 
-  /** Fetches missing files, and deletes obsolete ones. One thread must call this periodically. */
+  /**
+   * Fetches missing files, and deletes obsolete or damaged ones. One thread must call this
+   * periodically.
+   */
   public void synchronizeFiles() {
     callLedger(
         () -> {
@@ -243,6 +246,7 @@ public final class ReplicatedDatabase implements Database {
           files.deleteUnnamedFiles(named, startVersion);
           files.fetchMissingFiles(named.hashes());
           caughtUp = true;
+          files.verifyNextFiles();
           return true;
         });
   }

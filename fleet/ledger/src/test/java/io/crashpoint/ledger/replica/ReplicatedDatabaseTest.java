@@ -299,6 +299,16 @@ final class ReplicatedDatabaseTest {
   }
 
   @Test
+  void repairsDamagedFileThatNothingReads() throws Exception {
+    String hash = saveItem(leader, 1, createLargeContent(1));
+    Path file = leader.getFileReplicator().getFiles().locateFile(hash);
+    Files.write(file, createLargeContent(2));
+    leader.synchronizeFiles();
+    leader.synchronizeFiles();
+    assertThat(file).hasBinaryContent(createLargeContent(1));
+  }
+
+  @Test
   void replicatesTransactionBeyondSizeOfOneCommand() throws Exception {
     List<Object[]> rows =
         IntStream.range(0, 300)

@@ -1,8 +1,10 @@
 package io.crashpoint.fleet.coordinator;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.crashpoint.fleet.coordinator.AccessControl.Permission;
 import io.crashpoint.fleet.page.PageRoutes;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.CoordinatorRotation;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.Scheduler;
 import io.crashpoint.ledger.database.LedgerException;
@@ -18,6 +20,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Arrays;
@@ -26,6 +29,7 @@ import java.util.Locale;
 import java.util.stream.Collectors;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
@@ -39,6 +43,7 @@ public final class Coordinator implements AutoCloseable {
 
   private static final double DEGRADED_DELAY_SECONDS = 1;
   private static final int ACCEPT_QUEUE_SIZE = 4_096;
+  private static final int RESERVED_FILE_COUNT = 1_024;
   private static final int MAX_PENDING_KIB = 256 << 10;
 
   /** A download holds a thread, and heartbeats must pass while all workers download a jar. */
@@ -252,18 +257,25 @@ public final class Coordinator implements AutoCloseable {
   private ServerConnector createConnector(Server jetty, HttpConfiguration httpConfiguration) {
     // The cache would take 100 kB for the connection of each worker.
     httpConfiguration.setHeaderCacheSize(0);
-    SslContextFactory.Server tls = null;
+    ServerConnector connector =
+        new ServerConnector(jetty, new HttpConnectionFactory(httpConfiguration));
     if (settings.tls() != null) {
-      tls = new SslContextFactory.Server();
+      SslContextFactory.Server tls = new SslContextFactory.Server();
       tls.setSslContext(settings.tls());
       // The client verifies the host name; Jetty's own check needs a key store.
       httpConfiguration.addCustomizer(new SecureRequestCustomizer(false));
+      connector.addFirstConnectionFactory(new HandshakeLimiter(tls));
     }
-    ServerConnector connector =
-        new ServerConnector(jetty, tls, new HttpConnectionFactory(httpConfiguration));
     connector.setHost(settings.host());
     connector.setPort(settings.port());
     connector.setAcceptQueueSize(ACCEPT_QUEUE_SIZE);
+    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
+      // The rest is for the ledger, which stops the coordinator if it cannot open a file.
+      long maxCount = Math.min(Integer.MAX_VALUE, system.getMaxFileDescriptorCount());
+      connector.addBean(
+          new NetworkConnectionLimit(
+              (int) (maxCount - Math.min(maxCount / 2, RESERVED_FILE_COUNT)), connector));
+    }
     return connector;
   }
 
@@ -282,7 +294,7 @@ public final class Coordinator implements AutoCloseable {
           String.format(
               Locale.ROOT, "degraded: workers wait %.1f s for an answer\n", delaySeconds));
     } else {
-      context.result("ok\n");
+      context.result(CoordinatorRotation.HEALTHY_BODY);
     }
   }
 

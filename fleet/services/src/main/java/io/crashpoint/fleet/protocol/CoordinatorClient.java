@@ -21,8 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +30,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,12 +60,6 @@ public final class CoordinatorClient {
   /** The leader writes a snapshot of the whole ledger before it sends the first byte. */
   private static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(10);
 
-  /**
-   * With the longest heartbeat interval, this stays below the 30 s for which a coordinator keeps an
-   * idle connection.
-   */
-  public static final Duration STANDBY_INTERVAL = Duration.ofSeconds(20);
-
   private static final int MIN_UPLINK_BYTES_PER_SECOND = 1_000;
   private static final int MIN_TIMEOUT_EXTENSION_SECONDS = 10;
 
@@ -82,28 +73,24 @@ public final class CoordinatorClient {
   public static final String ARTIFACT_PATH = "work/artifacts/";
   public static final String BACKUP_PATH = "backup";
 
-  private final List<URI> urls;
+  private final CoordinatorRotation rotation;
   private final AccessToken token;
   private final String checkerId;
   private final HttpClient httpClient;
-  private final AtomicInteger urlIndex = new AtomicInteger();
   private final Set<URI> refusingUrls;
-  private volatile long nextStandbyNanos = System.nanoTime();
 
   /** The timeouts since the last answer. */
   private final Map<String, Integer> timeoutCountsByPath = new ConcurrentHashMap<>();
 
   /**
-   * Creates a client that tries {@code urls} in a random order, so that the clients of a failed
-   * coordinator spread over the others.
+   * Creates a client that tries {@code urls} in the order of a {@link CoordinatorRotation}.
    *
    * @param certificateFile the certificates to trust; null for the JDK's
    */
   public CoordinatorClient(
       List<URI> urls, AccessToken token, @Nullable Path certificateFile, String checkerId) {
     urls.forEach(CoordinatorClient::checkUrl);
-    this.urls = new ArrayList<>(new LinkedHashSet<>(urls));
-    Collections.shuffle(this.urls);
+    rotation = new CoordinatorRotation(urls);
     this.token = token;
     this.checkerId = checkerId;
     httpClient = createHttpClient(certificateFile);
@@ -143,7 +130,8 @@ public final class CoordinatorClient {
       try {
         return request.sendRequest();
       } catch (IOException exception) {
-        if (attemptCount >= urls.size() && System.nanoTime() - startNanos > timeout.toNanos()) {
+        if (attemptCount >= rotation.countUrls()
+            && System.nanoTime() - startNanos > timeout.toNanos()) {
           throw exception;
         }
         Thread.sleep(ThreadLocalRandom.current().nextInt(100, 500));
@@ -151,19 +139,17 @@ public final class CoordinatorClient {
     }
   }
 
-  /**
-   * Keeps a connection open to the coordinator that follows the current one; call it regularly.
-   * Otherwise a failure would start thousands of TLS handshakes at once, whose delay causes further
-   * timeouts and handshakes (journal/replicated-ledger.md).
-   */
-  @SuppressWarnings("FutureReturnValueIgnored") // Only the pooled connection matters.
-  public void refreshStandbyConnection() {
-    if (urls.size() > 1 && System.nanoTime() - nextStandbyNanos >= 0) {
-      nextStandbyNanos = System.nanoTime() + STANDBY_INTERVAL.toNanos();
-      URI url = urls.get(Math.floorMod(urlIndex.get() + 1, urls.size()));
-      httpClient.sendAsync(
-          HttpRequest.newBuilder(appendPath(url, "health")).timeout(STANDBY_INTERVAL).build(),
-          HttpResponse.BodyHandlers.discarding());
+  /** Sends {@link CoordinatorRotation#takeDueProbes} in the background; call it regularly. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed probe changes nothing.
+  public void probeCoordinators() {
+    for (URI url : rotation.takeDueProbes()) {
+      httpClient
+          .sendAsync(
+              HttpRequest.newBuilder(appendPath(url, "health"))
+                  .timeout(CoordinatorRotation.PROBE_INTERVAL)
+                  .build(),
+              HttpResponse.BodyHandlers.ofString())
+          .thenAccept(response -> rotation.recordProbe(url, response.body()));
     }
   }
 
@@ -173,8 +159,7 @@ public final class CoordinatorClient {
 
   /** Returns the address of a campaign's page on the coordinator that is in use. */
   public URI locatePage(String campaignId) {
-    return appendPath(
-        urls.get(Math.floorMod(urlIndex.get(), urls.size())), formatCampaignPath(campaignId));
+    return appendPath(rotation.getCurrentUrl(), formatCampaignPath(campaignId));
   }
 
   /** Keeps the path of {@code url}, under which a proxy may serve the coordinator. */
@@ -385,7 +370,10 @@ public final class CoordinatorClient {
                 method,
                 body,
                 extendTimeout(
-                    timeout, timeoutCountsByPath.getOrDefault(path, 0), urls.size(), body.length)));
+                    timeout,
+                    timeoutCountsByPath.getOrDefault(path, 0),
+                    rotation.countUrls(),
+                    body.length)));
   }
 
   private interface Transfer {
@@ -395,8 +383,7 @@ public final class CoordinatorClient {
 
   private byte[] sendRequest(String path, int bodyBytes, Transfer transfer)
       throws IOException, InterruptedException {
-    int index = urlIndex.get();
-    URI url = urls.get(Math.floorMod(index, urls.size()));
+    URI url = rotation.getCurrentUrl();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(appendPath(url, "v1/" + path))
             .header("Authorization", token.formatHeader())
@@ -413,7 +400,7 @@ public final class CoordinatorClient {
       if (exception instanceof TimeoutException) {
         timeoutCountsByPath.merge(path, 1, Integer::sum);
       }
-      urlIndex.compareAndSet(index, index + 1);
+      rotation.recordFailure(url);
       throw new IOException(
           "coordinator "
               + url
@@ -426,7 +413,7 @@ public final class CoordinatorClient {
       refusingUrls.remove(url);
       return response.body();
     }
-    urlIndex.compareAndSet(index, index + 1);
+    rotation.recordFailure(url);
     String message =
         "coordinator "
             + url
@@ -451,7 +438,7 @@ public final class CoordinatorClient {
       refusingUrls.add(url);
     }
     if (refused
-        ? refusingUrls.size() == urls.size()
+        ? refusingUrls.size() == rotation.countUrls()
         : (status / 100 == 4 && status != 408 && status != 429)) {
       throw new IllegalArgumentException(message);
     }

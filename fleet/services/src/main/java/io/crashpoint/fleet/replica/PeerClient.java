@@ -30,6 +30,9 @@ final class PeerClient implements ReplicaPeers {
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
 
+  /** For a batch, a file and a forwarded request. */
+  private static final int STANDBY_CONNECTION_COUNT = 3;
+
   private final Membership membership;
   private final List<URI> urls;
   private final AccessToken token;
@@ -91,6 +94,20 @@ final class PeerClient implements ReplicaPeers {
   @Override
   public long fetchVersion(int memberId) throws IOException, InterruptedException {
     return Codec.decodeValue(fetchBytes(memberId, "version", QUERY_TIMEOUT), Long.class);
+  }
+
+  /**
+   * Keeps connections to each peer open, so that the first requests after an election do not queue
+   * behind the TLS handshakes of workers. Concurrent requests each take their own connection.
+   */
+  void refreshConnections() {
+    for (int peerId : membership.listPeerIds()) {
+      for (int count = 0; count < STANDBY_CONNECTION_COUNT; count++) {
+        var unused =
+            startRequest(
+                HttpRequest.newBuilder(urls.get(peerId).resolve("/health")), TRANSFER_TIMEOUT);
+      }
+    }
   }
 
   private byte[] fetchBytes(int memberId, String path, Duration timeout)

@@ -45,6 +45,7 @@ public final class Replica implements Replication {
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long CONNECT_INTERVAL_MILLIS = 100;
   private static final long FILE_SYNC_INTERVAL_MILLIS = 2_000;
+  private static final long STANDBY_INTERVAL_MILLIS = 5_000;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
 
   private final int memberId;
@@ -119,6 +120,7 @@ public final class Replica implements Replication {
           throw new IllegalArgumentException("the Raft port serves no HTTP");
         });
     new BackgroundLoop("raft-connect", CONNECT_INTERVAL_MILLIS, connections::connectToPeers);
+    new BackgroundLoop("peer-standby", STANDBY_INTERVAL_MILLIS, peers::refreshConnections);
     new BackgroundLoop("files", FILE_SYNC_INTERVAL_MILLIS, database::synchronizeFiles);
   }
 

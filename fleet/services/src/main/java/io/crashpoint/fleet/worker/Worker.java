@@ -111,7 +111,7 @@ public final class Worker {
     try {
       Exchange.Response response = client.exchangeTasks(request);
       pool.applyResponse(request, response);
-      client.refreshStandbyConnection();
+      client.probeCoordinators();
       return response;
     } catch (IOException exception) {
       if (exception instanceof RequestTooLargeException && request.completions().size() == 1) {

@@ -12,8 +12,10 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -25,14 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
 final class HandshakeTest {
   @TempDir private Path directory;
 
-  /**
-   * An expected failure: see journal/bugs/handshakes-prolong-failover.md. A handshake needs only
-   * CPU, so more of them than cores just take CPU time from the connected workers.
-   */
   @Test
-  void runsEveryHandshakeAtOnceBecauseOfOpenBug() throws Exception {
+  void queuesHandshakesBeyondLimitAndSkipsSilentClients() throws Exception {
     int handshakeCount = 4 * Runtime.getRuntime().availableProcessors();
-    BlockingKeyManager keyManager = new BlockingKeyManager(handshakeCount);
+    BlockingKeyManager keyManager = new BlockingKeyManager();
     SSLContext tls = SSLContext.getInstance("TLS");
     tls.init(new KeyManager[] {keyManager}, null, null);
     CoordinatorSettings plain = CoordinatorSettings.readDirectory(directory, "127.0.0.1", 0);
@@ -42,13 +40,17 @@ final class HandshakeTest {
     try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
         Coordinator coordinator = new Coordinator(settings, ledger, "build", Duration.ofDays(1))) {
       try {
-        for (int index = 0; index < handshakeCount; index++) {
+        for (int index = 0; index < 2 * handshakeCount; index++) {
           sockets.add(new Socket(plain.host(), coordinator.getUrl().getPort()));
-          sendClientHello(sockets.get(index));
+          sendClientHello(sockets.get(index), index >= handshakeCount);
         }
-        assertThat(keyManager.startedHandshakes.await(60, TimeUnit.SECONDS))
-            .as("handshakes are now limited: invert this assertion, and close the bug")
+        Semaphore started = keyManager.startedHandshakes;
+        assertThat(started.tryAcquire(HandshakeLimiter.THREAD_COUNT, 20, TimeUnit.SECONDS))
             .isTrue();
+        assertThat(started.tryAcquire(500, TimeUnit.MILLISECONDS)).isFalse();
+        keyManager.release.complete(null);
+        int queuedCount = handshakeCount - HandshakeLimiter.THREAD_COUNT;
+        assertThat(started.tryAcquire(queuedCount, 20, TimeUnit.SECONDS)).isTrue();
       } finally {
         keyManager.release.complete(null);
         for (Socket socket : sockets) {
@@ -58,26 +60,24 @@ final class HandshakeTest {
     }
   }
 
-  private static void sendClientHello(Socket socket) throws Exception {
+  private static void sendClientHello(Socket socket, boolean complete) throws Exception {
     SSLEngine engine = SSLContext.getDefault().createSSLEngine();
     engine.setUseClientMode(true);
     ByteBuffer record = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
     engine.wrap(ByteBuffer.allocate(0), record);
-    socket.getOutputStream().write(record.array(), 0, record.position());
+    socket.getOutputStream().write(record.array(), 0, record.position() - (complete ? 0 : 1));
   }
 
   /** Blocks each handshake where it would select its key, and has no key. */
   private static final class BlockingKeyManager extends X509ExtendedKeyManager {
-    final CountDownLatch startedHandshakes;
+    final Semaphore startedHandshakes = new Semaphore(0);
     final CompletableFuture<Void> release = new CompletableFuture<>();
-
-    BlockingKeyManager(int handshakeCount) {
-      startedHandshakes = new CountDownLatch(handshakeCount);
-    }
+    private final Set<SSLEngine> engines = ConcurrentHashMap.newKeySet();
 
     @Override
     public String chooseEngineServerAlias(String keyType, Principal[] issuers, SSLEngine engine) {
-      startedHandshakes.countDown();
+      // One handshake asks for several key types.
+      startedHandshakes.release(engines.add(engine) ? 1 : 0);
       release.join();
       return null;
     }

@@ -3,6 +3,7 @@ package io.crashpoint.fleet.load;
 import io.crashpoint.fleet.client.FleetHost;
 import io.crashpoint.fleet.protocol.Acknowledgement;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.protocol.CoordinatorRotation;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Completion;
@@ -28,15 +29,15 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -67,6 +68,18 @@ public final class LoadGenerator {
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 2), NioIoHandler.newFactory());
+  private final String headers =
+      "Authorization: %s\r\n%s: %s\r\n"
+          .formatted(token.formatHeader(), CoordinatorClient.CHECKER_HEADER, checkerId);
+
+  /**
+   * On an event loop, one worker's handshake would delay thousands of others, unlike in a fleet.
+   */
+  private final ExecutorService handshakePool = Executors.newFixedThreadPool(2);
+
+  /** The newest goes first, so that a backlog of this process does not make all of them late. */
+  private final Deque<Runnable> handshakeSteps = new ConcurrentLinkedDeque<>();
+
   private final AtomicLong longestIdleMillis = new AtomicLong();
   private final ExecutorService mergeThread = Executors.newSingleThreadExecutor();
   private final List<URI> urls;
@@ -99,7 +112,7 @@ public final class LoadGenerator {
     for (int index = 0; index < Integer.parseInt(arguments[1]); index++) {
       LoadWorker worker = generator.new LoadWorker();
       worker.eventLoop.execute(worker::sendRequest);
-      Thread.sleep(14);
+      Thread.sleep(28);
     }
     PrintStream idleFile = new PrintStream(arguments[5], StandardCharsets.UTF_8);
     generator.eventLoops.scheduleAtFixedRate(
@@ -131,7 +144,12 @@ public final class LoadGenerator {
     System.exit(0);
   }
 
-  private static byte[] createBytes(int byteCount) {
+  private void queueHandshakeStep(Runnable step) {
+    handshakeSteps.addLast(step);
+    handshakePool.execute(() -> handshakeSteps.removeLast().run());
+  }
+
+  static byte[] createBytes(int byteCount) {
     byte[] bytes = new byte[byteCount];
     ThreadLocalRandom.current().nextBytes(bytes);
     return bytes;
@@ -175,11 +193,8 @@ public final class LoadGenerator {
     private final String id = UUID.randomUUID().toString();
     private final EventLoop eventLoop = eventLoops.next();
 
-    private final List<WorkerConnection> connections =
-        urls.stream().map(url -> createConnection()).toList();
-    private long nextStandbyMillis;
-    private final List<URI> ownUrls = new ArrayList<>(urls);
-    private int urlIndex;
+    private final Map<URI, WorkerConnection> connections = new HashMap<>();
+    private final CoordinatorRotation rotation = new CoordinatorRotation(urls);
     private int timeoutCount;
     private long sequence;
     private boolean sending;
@@ -189,10 +204,6 @@ public final class LoadGenerator {
     private Completion completion;
     private long startedAtMillis;
     private long elapsedMillis;
-
-    LoadWorker() {
-      Collections.shuffle(ownUrls);
-    }
 
     void sendRequest() {
       if (sending) {
@@ -212,14 +223,12 @@ public final class LoadGenerator {
               lease == null ? 2_000 : 0,
               reports,
               false);
-      postRequest(Codec.encodeValue(request));
+      postRequest(rotation.getCurrentUrl(), Codec.encodeValue(request));
     }
 
-    private void postRequest(byte[] body) {
-      connections
-          .get(urlIndex % urls.size())
+    private void postRequest(URI url, byte[] body) {
+      getConnection(url)
           .sendRequest(
-              ownUrls.get(urlIndex % urls.size()),
               "POST " + CoordinatorClient.API_PATH + CoordinatorClient.EXCHANGE_PATH,
               body,
               CoordinatorClient.extendTimeout(
@@ -235,7 +244,7 @@ public final class LoadGenerator {
                   timeoutCount++;
                 }
                 if (failure == null && response.status() == CoordinatorClient.PENDING_STATUS) {
-                  postRequest(body);
+                  postRequest(url, body);
                   return;
                 }
                 sending = false;
@@ -248,32 +257,28 @@ public final class LoadGenerator {
                           + (failure == null
                               ? new String(response.body(), StandardCharsets.UTF_8)
                               : failure));
-                  urlIndex++;
+                  rotation.recordFailure(url);
                   scheduleRequest(ThreadLocalRandom.current().nextInt(50, 300));
                 }
               },
               eventLoop);
     }
 
-    private WorkerConnection createConnection() {
-      return new WorkerConnection(
-          eventLoop,
-          tls,
-          "Authorization: %s\r\n%s: %s\r\n"
-              .formatted(token.formatHeader(), CoordinatorClient.CHECKER_HEADER, checkerId));
+    private WorkerConnection getConnection(URI url) {
+      return connections.computeIfAbsent(
+          url,
+          key ->
+              new WorkerConnection(
+                  url, eventLoop, tls, LoadGenerator.this::queueHandshakeStep, headers));
     }
 
-    private void refreshStandbyConnection() {
-      if (urls.size() > 1 && System.currentTimeMillis() >= nextStandbyMillis) {
-        nextStandbyMillis =
-            System.currentTimeMillis() + CoordinatorClient.STANDBY_INTERVAL.toMillis();
-        connections
-            .get((urlIndex + 1) % urls.size())
-            .sendRequest(
-                ownUrls.get((urlIndex + 1) % urls.size()),
-                "GET /health",
-                new byte[0],
-                CoordinatorClient.STANDBY_INTERVAL);
+    private void probeCoordinators() {
+      for (URI url : rotation.takeDueProbes()) {
+        getConnection(url)
+            .sendRequest("GET /health", new byte[0], CoordinatorRotation.PROBE_INTERVAL)
+            .thenAccept(
+                response ->
+                    rotation.recordProbe(url, new String(response.body(), StandardCharsets.UTF_8)));
       }
     }
 
@@ -314,7 +319,7 @@ public final class LoadGenerator {
               (campaignId, revision) ->
                   reports.put(campaignId, new Exchange.CampaignReport(revision, true, taskMillis)));
       response.leases().forEach(this::startTask);
-      refreshStandbyConnection();
+      probeCoordinators();
       scheduleRequest(lease == null ? 0 : response.heartbeatMillis());
     }
 

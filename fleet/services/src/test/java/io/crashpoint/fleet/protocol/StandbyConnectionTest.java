@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -45,7 +46,7 @@ final class StandbyConnectionTest {
               AccessToken.readOrCreateFile(directory.resolve("token")),
               null,
               "checker");
-      client.refreshStandbyConnection();
+      client.probeCoordinators();
       Call standby = calls.poll(30, TimeUnit.SECONDS);
       client.fetchSpecification("0123456789ab");
       serversByPort.remove(calls.remove().serverPort()).stop(0);
@@ -54,5 +55,29 @@ final class StandbyConnectionTest {
     } finally {
       serversByPort.values().forEach(server -> server.stop(0));
     }
+  }
+
+  @Test
+  void returnsToFirstCoordinatorOnlyWhenItIsHealthy() {
+    CoordinatorRotation rotation =
+        new CoordinatorRotation(
+            List.of(URI.create("https://a"), URI.create("https://b"), URI.create("https://c")));
+    URI firstUrl = rotation.getCurrentUrl();
+    rotation.recordFailure(firstUrl);
+    URI secondUrl = rotation.getCurrentUrl();
+    rotation.recordFailure(firstUrl);
+    List<URI> probedUrls = rotation.takeDueProbes();
+    assertThat(probedUrls).hasSize(2).endsWith(firstUrl).doesNotContain(secondUrl);
+    assertThat(rotation.takeDueProbes()).isEmpty();
+
+    for (int count = 0; count < CoordinatorRotation.MAX_PROBE_COUNT; count++) {
+      rotation.recordProbe(probedUrls.get(0), CoordinatorRotation.HEALTHY_BODY);
+      rotation.recordProbe(firstUrl, "degraded: workers wait 2.0 s for an answer\n");
+    }
+    assertThat(rotation.getCurrentUrl()).isEqualTo(secondUrl);
+    for (int count = 0; count < CoordinatorRotation.MAX_PROBE_COUNT; count++) {
+      rotation.recordProbe(firstUrl, CoordinatorRotation.HEALTHY_BODY);
+    }
+    assertThat(rotation.getCurrentUrl()).isEqualTo(firstUrl);
   }
 }
