@@ -43,6 +43,14 @@ public abstract class OrderSearch<O extends TimedOperation, S> {
     return prefix.pending();
   }
 
+  /**
+   * Returns the state after a write that the subclass keeps out of the history, and that has
+   * started by {@code deadlineNanos}; null if none needs to be tried.
+   */
+  protected @Nullable S applyUnlistedWrite(Prefix<S> prefix, long deadlineNanos) {
+    return null;
+  }
+
   /** Returns whether {@code other} can always take effect just before {@code write}, unnoticed. */
   protected boolean isHiddenBy(O other, O write) {
     return false;
@@ -63,6 +71,11 @@ public abstract class OrderSearch<O extends TimedOperation, S> {
         return new SearchResult<>(Verdict.PASS, null);
       }
       furthest = deadlineNanos > findDeadline(furthest.pending()) ? prefix : furthest;
+      S unlistedState = applyUnlistedWrite(prefix, deadlineNanos);
+      if (unlistedState != null) {
+        stack.push(
+            createPrefix(prefix.nextIndex(), new ArrayList<>(prefix.pending()), unlistedState));
+      }
       // The write with the earliest response is pushed last, and so tried first.
       listCandidates(prefix).stream()
           .sorted(Comparator.comparingLong(index -> -operations.get(index).endNanos()))

@@ -16,13 +16,17 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>A value is not overwritten while a completed operation still has to find it.
  *   <li>A put whose value nobody found takes effect just before the next put or delete.
- *   <li>Deletes without a response are interchangeable, and used only when absence is needed.
+ *   <li>Deletes without a response are interchangeable, and used only when absence is needed. They
+ *       are only counted, since each would stay pending to the end of the history.
  * </ul>
  */
 final class RegisterSearch extends OrderSearch<Operation, RegisterSearch.Register> {
-  record Register(@Nullable String value) {}
+  record Register(@Nullable String value, int usedDeleteCount) {}
 
   private final Set<@Nullable String> neededValues;
+
+  /** The start times of the deletes without a response, in ascending order. */
+  private final long[] deleteStartNanos;
 
   /** For each value, the indexes of the completed operations that found it. */
   private final Map<@Nullable String, List<Integer>> finders = new HashMap<>();
@@ -31,7 +35,14 @@ final class RegisterSearch extends OrderSearch<Operation, RegisterSearch.Registe
     super(
         history.stream()
             .filter(other -> other.hasResponse() || !isUnobservedWrite(other, neededValues))
+            .filter(other -> !isUnansweredDelete(other))
             .toList());
+    deleteStartNanos =
+        history.stream()
+            .filter(RegisterSearch::isUnansweredDelete)
+            .mapToLong(Operation::startNanos)
+            .sorted()
+            .toArray();
     this.neededValues = neededValues;
     for (int index = 0; index < operations.size(); index++) {
       Operation operation = operations.get(index);
@@ -47,7 +58,8 @@ final class RegisterSearch extends OrderSearch<Operation, RegisterSearch.Registe
     history.stream()
         .filter(Operation::isConditional)
         .forEach(operation -> neededValues.add(operation.getPriorValue()));
-    return new RegisterSearch(history, neededValues).findOrder(new Register(null), maxPrefixCount);
+    return new RegisterSearch(history, neededValues)
+        .findOrder(new Register(null, 0), maxPrefixCount);
   }
 
   @Override
@@ -64,38 +76,42 @@ final class RegisterSearch extends OrderSearch<Operation, RegisterSearch.Registe
         operation.isWrite()
             && (!operation.isConditional()
                 || Objects.equals(operation.expected(), register.value()));
-    return applicable ? new Register(operation.value()) : null;
+    return applicable ? new Register(operation.value(), register.usedDeleteCount()) : null;
   }
 
   @Override
   protected List<Integer> listCandidates(Prefix<Register> prefix) {
-    String value = prefix.state().value();
-    List<Integer> remainingFinders =
-        value == null
-            ? List.of()
-            : finders.getOrDefault(value, List.of()).stream()
-                .filter(index -> index >= prefix.nextIndex() || prefix.pending().contains(index))
-                .toList();
-    boolean absenceNeeded =
-        value != null
+    List<Integer> remainingFinders = listRemainingFinders(prefix);
+    return prefix.pending().stream()
+        .filter(index -> remainingFinders.isEmpty() || remainingFinders.equals(List.of(index)))
+        .toList();
+  }
+
+  @Override
+  protected @Nullable Register applyUnlistedWrite(Prefix<Register> prefix, long deadlineNanos) {
+    int usedCount = prefix.state().usedDeleteCount();
+    boolean needed =
+        prefix.state().value() != null
+            && usedCount < deleteStartNanos.length
+            && deleteStartNanos[usedCount] <= deadlineNanos
             && prefix.pending().stream()
                 .map(operations::get)
-                .anyMatch(other -> other.isConditional() && other.getPriorValue() == null);
-    List<Integer> writes = new ArrayList<>();
-    for (int index : prefix.pending()) {
-      Operation write = operations.get(index);
-      if (applyWrite(write, prefix.state()) == null
-          || !(remainingFinders.isEmpty() || remainingFinders.equals(List.of(index)))) {
-        continue;
-      }
-      if (write.value() != null || write.hasResponse()) {
-        writes.add(index);
-      } else if (absenceNeeded) {
-        absenceNeeded = false;
-        writes.add(index);
-      }
-    }
-    return writes;
+                .anyMatch(other -> other.isConditional() && other.getPriorValue() == null)
+            && listRemainingFinders(prefix).isEmpty();
+    return needed ? new Register(null, usedCount + 1) : null;
+  }
+
+  private List<Integer> listRemainingFinders(Prefix<Register> prefix) {
+    String value = prefix.state().value();
+    return value == null
+        ? List.of()
+        : finders.getOrDefault(value, List.of()).stream()
+            .filter(index -> index >= prefix.nextIndex() || prefix.pending().contains(index))
+            .toList();
+  }
+
+  private static boolean isUnansweredDelete(Operation operation) {
+    return !operation.isConditional() && operation.value() == null && !operation.hasResponse();
   }
 
   @Override
