@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import io.crashpoint.model.coverage.Precondition;
 
 /** The bundled hosts of several groups. */
 class SeveralGroupsIT {
@@ -39,6 +40,21 @@ class SeveralGroupsIT {
           .as("%s %s", outcome.message(), outcome.violation())
           .isEqualTo(Verdict.PASS);
     }
+  }
+
+  @Test
+  void nodeWithALostDiskRejoinsEveryGroup() {
+    WorkloadExample.assertPass(ScriptRuns.runScript("cluster: {groups: 3}, steps: [{select_groups: all}, {write: 4}, {lose_disk: B}, {write: 4}, {catch_up: B}]"));
+  }
+
+  @Test
+  void eachReplicaHasAWorkloadStateOfItsOwn() throws IOException {
+    WorkloadExample example = new WorkloadExample("durable-workload", "counters/CounterWorkload.java");
+
+    RunOutcome outcome = example.runScript(directory, "raft", LIFE_CYCLE);
+
+    WorkloadExample.assertPass(outcome);
+    assertThat(outcome.statistics().getPreconditions()).contains(Precondition.WORKLOAD_REPLAY);
   }
 
   @Test

@@ -18,6 +18,8 @@ import io.crashpoint.simulator.workload.PaddingIndex;
 import io.crashpoint.simulator.workload.ReplayCheck;
 import io.crashpoint.simulator.workload.RestartTraffic;
 import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** One cluster's part of a run, with its clients and checks. A restore begins the next part. */
 final class ClusterRun {
@@ -31,7 +33,7 @@ final class ClusterRun {
   private final Clients clients;
   private final RestoreSteps restoreSteps;
   private final StepRunner runner;
-  private final @Nullable ReplayCheck replay;
+  private final List<ReplayCheck> replays = new ArrayList<>();
   private final @Nullable GroupSteps groupSteps;
 
   ClusterRun(RunContext context, Recorder recorder) {
@@ -48,9 +50,7 @@ final class ClusterRun {
     boolean hosted = context.scenario().settings().hasSeveralGroups();
     if (!hosted) {
       FullDiskCheck.attachToRun(context, group);
-    } else if (context.getWorkload() != null) {
-      throw new IllegalStateException("a workload needs cluster.groups: 1");
-    }
+    } 
     clients = attachGroup(group);
     if (earlier != null) {
       clients.continueCallIds(earlier.clients);
@@ -59,8 +59,7 @@ final class ClusterRun {
     operator = earlier == null ? new Operator() : earlier.operator;
     restoreSteps = new RestoreSteps(context, group, operator);
     runner = new StepRunner(context, group, clients, recorder, restoreSteps);
-    replay =
-        context.getWorkload() == null ? null : new ReplayCheck(context, group, clients, recorder);
+    
     groupSteps = hosted ? new GroupSteps(context, recorder, runner, this::attachGroup) : null;
   }
 
@@ -68,7 +67,11 @@ final class ClusterRun {
   private Clients attachGroup(ConsensusGroup added) {
     paddingIndex.observeTrace(added.getTrace());
     PromotionCheck.attachToRun(added.getContext(), added);
-    return new Clients(added.getContext(), added);
+    Clients addedClients = new Clients(added.getContext(), added);
+    if (context.getWorkload() != null) {
+      replays.add(new ReplayCheck(added.getContext(), added, addedClients, recorder));
+    }
+    return addedClients;
   }
 
   void startNodes() {
@@ -98,9 +101,7 @@ final class ClusterRun {
 
   /** Judges what the last step observed last. */
   void finishChecks() {
-    if (replay != null) {
-      replay.runPendingChecks();
-    }
+    replays.forEach(ReplayCheck::runPendingChecks);
   }
 
   /** Describes the first scripted step that had to complete and did not; null if there is none. */
@@ -118,9 +119,7 @@ final class ClusterRun {
 
   void releaseResources() {
     group.getCluster().releaseResources();
-    if (replay != null) {
-      replay.releaseResources();
-    }
+    replays.forEach(ReplayCheck::releaseResources);
     if (earlier != null) {
       earlier.releaseResources();
     }

@@ -126,6 +126,15 @@ class SeveralGroupsTest {
   }
 
   @Test
+  void hostMayOmitAReplicaThatItCouldNotRead() {
+    String script = "steps: [{write: 1}, {crash: {nodes: A, downtime: 1s}}, {crash: {nodes: A, kind: eio, at_call: %d, phase: recovery}}, {wait: 2s}]";
+
+    for (int call = 1; call <= 8; call++) {
+      assertThat(runScenario(Defect.SKIPS_UNREADABLE_REPLICAS, script.formatted(call), RunListener.NONE).verdict()).as("call %d", call).isEqualTo(Verdict.PASS);
+    }
+  }
+
+  @Test
   void probeJudgesEveryGroup() {
     List<HostObligation> obligations = new ArrayList<>();
     RunListener listener =
@@ -185,7 +194,7 @@ class SeveralGroupsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "steps: [{lose_disk: A}] | the step 'lose_disk: A' needs cluster.groups: 1",
+        "steps: [{lose_file: A}] | the step 'lose_file: A' needs cluster.groups: 1",
         "faults: {restore_percent: 10} | faults.restore_percent needs cluster.groups: 1",
         "disk: {model: corrupt} | disk.model: corrupt needs cluster.groups: 1",
         "steps: [{delete_group: 0}] | from 1 to 31"

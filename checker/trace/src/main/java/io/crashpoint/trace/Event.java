@@ -83,6 +83,11 @@ public sealed interface Event {
     /** A host opened a replica that it had deleted, or a new one that had commands. */
     GROUP_RETURNED;
 
+    /** Returns whether such a failure belongs to a whole process, and to none of its groups. */
+    public boolean isProcessFailure() {
+      return this == STOPPED || this == THREW || this == HUNG || this == LEAKED || this == ACTIVE_AFTER_STOP;
+    }
+
     /** Returns whether a fault or a mask can make such a failure legal. */
     public boolean isExemptible() {
       return this != HUNG

@@ -23,9 +23,9 @@ public final class GroupSupport {
   private static final List<Setting<?>> SINGLE_GROUP_SETTINGS =
       List.of(
           ClusterSettings.UPGRADE_FROM,
-          FaultSettings.LOST_DISK_PERCENT,
+          
           FaultSettings.DISK_ROLLBACK_PERCENT,
-          FaultSettings.REJOIN_PERCENT,
+          
           FaultSettings.RESTORE_PERCENT,
           FaultSettings.STEADY_STATE_PERCENT,
           TrafficSettings.LOAD_PERCENT,
@@ -36,7 +36,7 @@ public final class GroupSupport {
 
   /** Returns whether a run with several groups can run {@code step}. */
   public static boolean isSupported(Step step) {
-    return !(step instanceof Step.LoseDisk
+    return !((step instanceof Step.LoseDisk loss && loss.olderCopy())
         || step instanceof Step.LoseFile
         || step instanceof Step.CopyDisk
         || step instanceof Step.RollBackDisk

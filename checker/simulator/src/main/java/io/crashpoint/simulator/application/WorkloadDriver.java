@@ -67,7 +67,7 @@ public final class WorkloadDriver implements AttachedState {
   public static boolean isWorkloadPath(String path) {
     int end = path.indexOf('/');
     String directory = end < 0 ? path : path.substring(0, end);
-    return directory.equals(KEY) || directory.equals(CHECKPOINT_DIRECTORY);
+    return directory.equals(KEY) || directory.startsWith(KEY + "-");
   }
 
   /** Creates the directory {@code name} in {@code parent} unless it exists, and syncs its name. */

@@ -63,12 +63,13 @@ public final class ConsensusGroup {
 
   /** Asks the hosts on the {@link NodeSet} {@code nodeSet} to delete their replicas. */
   public void deleteReplicas(long nodeSet) {
-    forEachHost(nodeSet, HostedReplicas::requestDeletion);
+    cluster.getDiskFaults().getBudget().recordReplicaDeletion();
+forEachHost(nodeSet, HostedReplicas::requestDeletion);
   }
 
   public void deleteGroup() {
     deleted = true;
-    deleteReplicas(resolveNodes(Nodes.ALL));
+    forEachHost(resolveNodes(Nodes.ALL), HostedReplicas::requestDeletion);
   }
 
   private void forEachHost(long nodeSet, BiConsumer<HostedReplicas, GroupMember> action) {
@@ -165,6 +166,16 @@ public final class ConsensusGroup {
     return replica != null && getMember(node).getPhases().isRecovered()
         ? replica.getStateMachine().getDigest().lastCommandIndex()
         : -1;
+  }
+
+  /** Returns an id that changes when the group's replica on {@code node} loses its data. */
+  public long getDiskId(ClusterNode node) {
+    return getMember(node).getDiskId();
+  }
+
+  /** Makes this the group that the next failure of a check is reported for. */
+  public void activateGroup() {
+    cluster.setActiveGroup(this);
   }
 
   /** Returns the term in which the replica on {@code node} claims to lead, or 0. */

@@ -183,7 +183,7 @@ public final class DiskFaults {
   /** Returns whether the group may have had a single voter. A branch replaces the later steps. */
   private boolean hasGroupOfOneVoter() {
     return hadOneVoter
-        || Long.bitCount(context.scenario().settings().getInitialVoters()) == 1
+        || cluster.getGroups().stream().anyMatch(group -> hasOneVoter(group.getTrace().getInitialConfiguration()))
         || context.startedSteps().getSteps().stream()
             .anyMatch(
                 step ->

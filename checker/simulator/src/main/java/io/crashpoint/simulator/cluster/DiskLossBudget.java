@@ -32,6 +32,7 @@ final class DiskLossBudget {
   private final Map<Integer, Long> missedIndexesByNode = new HashMap<>();
 
   private long lostNodes;
+private boolean replicaDeleted;
   private long oldestCopyIndex = Long.MAX_VALUE;
 
   DiskLossBudget(RunContext context, Cluster cluster) {
@@ -69,6 +70,9 @@ final class DiskLossBudget {
     long nodes = lostNodes | NodeSet.createSingleton(node);
     long copyIndex =
         Math.min(oldestCopyIndex, toLatestCopy ? copyIndexesByNode.getOrDefault(node, 0L) : 0);
+    if (cluster.getGroups().size() > 1 && (lostNodes != 0 || replicaDeleted)) {
+      return "a cluster of several groups loses one disk at most, and none after a member's replica was deleted";
+    }
     String refusal = lostNodes == 0 ? null : refuseFurtherLoss(nodes, copyIndex);
     if (refusal == null) {
       lostNodes = nodes;
@@ -101,6 +105,15 @@ final class DiskLossBudget {
    */
   void recordRequest(long voters) {
     indexesByVoters.put(voters, Long.MAX_VALUE);
+  }
+
+  /** A node that rejoins with a new replica is like one that has lost its disk. */
+  void recordReplicaDeletion() {
+    replicaDeleted = true;
+  }
+
+  boolean hasLostDisk() {
+    return lostNodes != 0;
   }
 
   private boolean hasCaughtUp(ConsensusGroup group, int id, long missedIndex) {

@@ -31,6 +31,8 @@ final class GroupMember implements ReplicaHost {
   /** The id of the first message after the host last deleted this replica, or 0. */
   private long deletionMessageId;
 
+private int deletionCount;
+
   /** Whether the group's trace shows a start since then. */
   private boolean started;
 
@@ -74,12 +76,15 @@ final class GroupMember implements ReplicaHost {
   void recordDeletion(long nextMessageId) {
     if (started) {
       deletionMessageId = nextMessageId;
+deletionCount++;
       recovered = false;
       started = false;
     }
   }
 
-  boolean hasRun() {
+  int getDeletionCount() { return deletionCount; }
+
+boolean hasRun() {
     return started;
   }
 
@@ -173,7 +178,7 @@ final class GroupMember implements ReplicaHost {
 
   @Override
   public long getDiskId() {
-    return node.getDiskId();
+    return node.getDiskId() + ((long) deletionCount << Integer.SIZE);
   }
 
   ConsensusGroup getGroup() {

@@ -193,6 +193,16 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     return DiskImage.EMPTY;
   }
 
+  /** The operator creates the replicas again, on the empty disk. */
+  void handleDiskLoss() {
+    for (Slot slot : slots) {
+      slot.member.recordDeletion(cluster.getNetwork().createMessageId());
+      if (slot.presence == Presence.PRESENT) {
+        slot.presence = Presence.CREATING;
+      }
+    }
+  }
+
   @Override
   public void createReplicas(RunContext nodeContext, Incarnation incarnation) {
     host = new HostProcess(nodeContext, incarnation, this);
@@ -261,9 +271,17 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   }
 
   @Override
+  public String getWorkloadName(int groupNumber) {
+    GroupMember member = getSlot(groupNumber).member;
+    return member.getGroup().getTrace().getGroupId() + "-" + member.getDeletionCount();
+  }
+
+  @Override
   public void reportViolation(int groupNumber, Event.FailureKind kind, FailureCause cause) {
     violatingMember = Objects.requireNonNullElse(findSlot(groupNumber), getSlot(0)).member;
-    node.handleFailure(kind, cause);
+    // A host may run without a replica that it could not read, until its next start.
+    boolean unreadable = kind == Event.FailureKind.GROUP_LOST && node.wasIoErrorInjected();
+    node.handleFailure(unreadable ? Event.FailureKind.STALLED : kind, cause);
   }
 
   @Override
@@ -331,7 +349,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   private GroupMember findSuspect(Event.FailureKind kind) {
     GroupMember checked = cluster.getActiveGroup().getMember(node);
     GroupMember preferred =
-        kind == Event.FailureKind.STALLED || kind == Event.FailureKind.REMOVED_MEMBER
+        !kind.isProcessFailure()
             ? checked
             : members.stream()
                 .filter(member -> !member.getPhases().isRecovered())
@@ -386,7 +404,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     for (Slot slot : slots) {
       ConsensusGroup group = slot.member.getGroup();
       if (slot.presence != Presence.ABSENT) {
-        replicas.add(new ExpectedReplica(group.getNumber(), group.getOrigin(), slot.presence));
+        replicas.add(new ExpectedReplica(group.getNumber(), group.getOrigin(), slot.presence, getWorkloadName(group.getNumber())));
       }
       if (slot.presence != Presence.DELETING && slot.member.hasRun()) {
         TraceValidator validator = group.getValidator();
@@ -396,7 +414,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
                 group.getNumber(),
                 validator,
                 validator.captureObligation(node.getId()),
-                validator.getSavedIndex()));
+                validator.getSavedIndex(), group.getWorkloadMonitor().getObligation(node)));
       }
     }
     return new HostObligation(replicas, groups);

@@ -110,7 +110,8 @@ public final class MembershipRequests {
     if (members == 0 || (nodes & members) != 0) {
       return "the saved configuration " + saved + " had not removed " + NodeSet.formatNodes(nodes);
     }
-    if ((nodes & pendingVoters) != 0) {
+    if (getBudget().hasLostDisk()) { return "a node had lost its disk"; }
+if ((nodes & pendingVoters) != 0) {
       return "a requested voter change may still add " + NodeSet.formatNodes(nodes & pendingVoters);
     }
     for (ClusterNode peer : group.getCluster().getNodes()) {
@@ -172,7 +173,8 @@ public final class MembershipRequests {
             "the saved configuration %s lacks the %s %s, which no request removed"
                 .formatted(saved, role, NodeSet.formatNodes(removedNodes)),
             "a " + role + " was removed without a request");
-    // The event belongs to a task of the node, which must end first.
+    group.activateGroup();
+// The event belongs to a task of the node, which must end first.
     context
         .queue()
         .scheduleAfter(

@@ -7,6 +7,7 @@ import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;
 import java.util.Map;
+import io.crashpoint.simulator.application.WorkloadObligation;
 
 /**
  * The bounds on what a host of several groups may recover if it crashes at one instant.
@@ -17,7 +18,7 @@ import java.util.Map;
 public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups) {
   /** What one replica must recover, by the model of its group. */
   public record Group(
-      int number, TraceValidator validator, RecoveryObligation obligation, long savedIndex) {}
+      int number, TraceValidator validator, RecoveryObligation obligation, long savedIndex, WorkloadObligation workload) {}
 
   /** Returns the first check that fails, or else that of the first group. */
   public RecoveryCheck checkRecovery(Map<Integer, RecoveredState> statesByGroup) {
@@ -47,5 +48,10 @@ public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups)
                       .validator()
                       .isWrongOnlyAfter(group.savedIndex(), group.obligation(), state);
             });
+  }
+
+  /** Returns what remains once the workload of some group has begun a restore. */
+  public HostObligation withoutFlushes() {
+    return new HostObligation(replicas, groups.stream().map(group -> new Group(group.number(), group.validator(), group.obligation(), group.savedIndex(), group.workload().withoutFlush())).toList());
   }
 }

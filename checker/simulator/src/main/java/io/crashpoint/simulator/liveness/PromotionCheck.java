@@ -96,7 +96,8 @@ public final class PromotionCheck {
             "%s: the log of %s had reached index %s, and index %s was committed at the request"
                 .formatted(
                     PROBLEM, NodeSet.formatNode(voter), highestIndexes[voter], requiredIndex);
-        DeferredStall.reportStall(context, leader, new FailureCause(reason, PROBLEM));
+        group.activateGroup();
+DeferredStall.reportStall(context, leader, new FailureCause(reason, PROBLEM));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.scenario.setting.Groups;
+import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.simulator.run.ExpectedReplica.Presence;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.GroupHost;
@@ -23,6 +24,9 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
 
     /** Returns the replica of a group that is not absent. */
     Replica openReplica(int groupNumber);
+
+/** See {@link ExpectedReplica#workloadName}. */
+String getWorkloadName(int groupNumber);
 
     /** Ends the incarnation, because the host has lost that group or has revived it. */
     void reportViolation(int groupNumber, Event.FailureKind kind, FailureCause cause);
@@ -69,7 +73,7 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
   }
 
   @Override
-  public NodeEnvironment openReplica(int groupNumber) {
+  public NodeEnvironment openReplica(int groupNumber) throws IOException {
     if (process.isAlive() && catalog.getPresence(groupNumber) == Presence.ABSENT) {
       String problem = "the host opened a replica that it had deleted or never created";
       catalog.reportViolation(
@@ -84,7 +88,8 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
     openGroups.set(groupNumber);
     Replica replica = catalog.openReplica(groupNumber);
     replica.setRouter(() -> host == null ? null : host.findReplica(groupNumber));
-    return replica;
+    replica.openHostedWorkload(catalog.getWorkloadName(groupNumber));
+return replica;
   }
 
   /** Records that the host has completed the deletion of its replica of {@code groupNumber}. */

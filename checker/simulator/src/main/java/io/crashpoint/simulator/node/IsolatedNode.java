@@ -65,7 +65,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   private long wallClockOffsetMillis;
   private final SortedSet<Long> repairs = new TreeSet<>();
   private final List<RecoveryPoint> points = new ArrayList<>();
-  private final List<Observation> observations = new ArrayList<>();
+  private final Map<Integer, List<Observation>> observationsByGroup = new HashMap<>();
+private boolean restoreStarted;
   private final CallCounter callCounter = new CallCounter();
   private final Map<Integer, RecoveredState> statesByGroup = new TreeMap<>();
 
@@ -106,7 +107,11 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       WorkloadTrace workload) {
     /** Returns this recovery, or a failed one if the workload's state broke {@code obligation}. */
     public Recovery checkWorkload(WorkloadObligation obligation) {
-      WorkloadProblem problem = state == null ? null : workload.findProblem(obligation);
+      return checkWorkload(0, obligation);
+    }
+
+    public Recovery checkWorkload(int groupNumber, WorkloadObligation obligation) {
+      WorkloadProblem problem = state == null ? null : workload.findProblem(groupNumber, obligation);
       if (problem == null) {
         return this;
       }
@@ -241,8 +246,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
           Event.FailureKind.STALLED,
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));
     }
-    List<Observation> observations =
-        probe.incarnation.getDisk().isDamaged() ? List.of() : List.copyOf(probe.observations);
+    Map<Integer, List<Observation>> observations = probe.incarnation.getDisk().isDamaged() ? Map.of() : probe.observationsByGroup;
     ReadSet readSet = probe.incarnation.getDisk().getReadSet();
     List<FileSummary> files = probe.incarnation.endProcess().listFiles();
     probe.incarnation.releaseResources();
@@ -310,18 +314,25 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
       Replica replica =
           incarnation.addReplica(
               context.withOrigin(expected.origin()),
-              event -> {
-                if (event instanceof Event.Recovered recovered
-                    && statesByGroup.putIfAbsent(groupNumber, recovered.state()) == null) {
-                  finishRecovery(HOST_STATE);
-                }
-              });
+              new ReplicaHost() {
+@Override
+public void observeWorkload(Observation observation) { addObservation(groupNumber, observation); }
+
+@Override
+public void recordEvent(Event event) {
+if (event instanceof Event.Recovered recovered && statesByGroup.putIfAbsent(groupNumber, recovered.state()) == null) {
+                  finishRecovery(HOST_STATE); } } });
       if (expected.presence() == Presence.DELETING) {
         replica.detachFromGroup();
       } else {
         pendingCount++;
       }
       return replica;
+    }
+
+    @Override
+    public String getWorkloadName(int groupNumber) {
+      return Objects.requireNonNull(replicasByGroup.get(groupNumber)).workloadName();
     }
 
     @Override
@@ -332,7 +343,12 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
 
   @Override
   public void observeWorkload(Observation observation) {
-    observations.add(observation);
+    addObservation(0, observation);
+  }
+
+  private void addObservation(int groupNumber, Observation observation) {
+    observationsByGroup.computeIfAbsent(groupNumber, number -> new ArrayList<>()).add(observation);
+    restoreStarted |= observation instanceof Observation.RestoreStarted;
   }
 
   @Override
@@ -370,7 +386,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
                 disk.captureState(),
                 new NodeTime(incarnationNumber, queue.getNowMicros(), wallClockOffsetMillis),
                 nextCall,
-                observations.stream().anyMatch(Observation.RestoreStarted.class::isInstance)));
+                restoreStarted));
       }
       mutationCount++;
       previousCallHash = callHash;

@@ -105,6 +105,14 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
     return workloadDriver.getLastSnapshotBytes();
   }
 
+  /** Opens the workload's state of a host's replica, in a directory that the host does not know. */
+  void openHostedWorkload(String name) throws IOException {
+    Workload workload = context.getWorkload();
+    if (workload != null) {
+      workloadDriver.openState(workload, WorkloadDriver.createDurableDirectory(getDataDirectory(), WorkloadDriver.KEY + "-" + name));
+    }
+  }
+
   private void openWorkload() throws IOException {
     Workload workload = context.getWorkload();
     if (workload != null) {

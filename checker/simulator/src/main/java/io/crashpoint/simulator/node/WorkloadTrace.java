@@ -8,13 +8,18 @@ import io.crashpoint.simulator.application.WorkloadProblem;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /** What a workload's state did in a probe. It is a function of the disk, and is judged later. */
 public record WorkloadTrace(
-    LoadedTarget target, Scenario scenario, List<Observation> observations) {
+    LoadedTarget target, Scenario scenario, Map<Integer, List<Observation>> observationsByGroup) {
   /** Returns the first way in which the state broke {@code obligation}, or null. */
   public @Nullable WorkloadProblem findProblem(WorkloadObligation obligation) {
-    return observations.stream()
+    return findProblem(0, obligation);
+  }
+
+  @Nullable WorkloadProblem findProblem(int groupNumber, WorkloadObligation obligation) {
+    return observationsByGroup.getOrDefault(groupNumber, List.of()).stream()
         .map(obligation::findProblem)
         .filter(Objects::nonNull)
         .findFirst()

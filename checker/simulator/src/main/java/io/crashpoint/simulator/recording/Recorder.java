@@ -166,9 +166,8 @@ public final class Recorder {
       validateHostEvent(trace, node, event);
       Violation violation = trace.getValidator().getFirstViolation();
       if (violation != null && hostedViolation == null) {
-        hostedViolation =
-            violation.moveToHost(
-                isProcessFailure(event) ? "" : trace.getName(), incarnation, sequence);
+        boolean shared = event instanceof Event.Failed failure && failure.kind().isProcessFailure();
+hostedViolation = violation.moveToHost(shared ? "" : trace.getName(), incarnation, sequence);
       }
     }
     // An observer may record a further event, so every model must have this one before.
@@ -179,15 +178,6 @@ public final class Recorder {
       first.notifyObservers(node, event);
     }
     listener.onEvent(queue.getNowMicros(), node, incarnation, sequence, event);
-  }
-
-  /** The checker cannot tell which group has thrown, looped or leaked. */
-  private static boolean isProcessFailure(Event event) {
-    return event instanceof Event.Failed failure
-        && switch (failure.kind()) {
-          case STOPPED, THREW, HUNG, LEAKED, ACTIVE_AFTER_STOP -> true;
-          default -> false;
-        };
   }
 
   private void validateHostEvent(GroupTrace trace, int node, Event event) {

@@ -133,7 +133,7 @@ public final class GroupSteps {
   }
 
   private StepRunner activateGroup(StepRunner runner) {
-    cluster.setActiveGroup(runner.getGroup());
+    runner.getGroup().activateGroup();
     return runner;
   }
 

@@ -75,7 +75,7 @@ public final class ReplayCheck implements WorkloadMonitor {
 
   @Override
   public WorkloadObligation getObligation(ClusterNode node) {
-    long diskId = node.getDiskId();
+    long diskId = group.getDiskId(node);
     return isEnabled()
         ? new WorkloadObligation(history, diskId, flushedIndexesByDiskId.getOrDefault(diskId, 0L))
         : WorkloadObligation.NONE;
@@ -84,7 +84,7 @@ public final class ReplayCheck implements WorkloadMonitor {
   @Override
   public void observeWorkload(ClusterNode node, Observation observation) {
     if (observation instanceof Observation.FlushCompleted flush) {
-      flushedIndexesByDiskId.put(node.getDiskId(), flush.index());
+      flushedIndexesByDiskId.put(group.getDiskId(node), flush.index());
     } else if (observation instanceof Observation.SituationsReached situations) {
       recordSituations(situations.names());
     } else if (observation instanceof Observation.SnapshotWritten snapshot) {
@@ -97,7 +97,7 @@ public final class ReplayCheck implements WorkloadMonitor {
       }
       pendingChecks.add(new PendingCheck(node, getObligation(node), observation));
       if (observation instanceof Observation.RestoreStarted) {
-        flushedIndexesByDiskId.remove(node.getDiskId());
+        flushedIndexesByDiskId.remove(group.getDiskId(node));
       }
     }
   }
@@ -220,7 +220,8 @@ public final class ReplayCheck implements WorkloadMonitor {
 
   void reportProblem(ClusterNode node, WorkloadProblem problem) {
     if (!context.queue().isHalted()) {
-      node.start();
+      group.activateGroup();
+node.start();
       node.failIncarnation(
           problem.kind(),
           incarnation -> FailureCause.create(problem, context.target(), context.scenario()));

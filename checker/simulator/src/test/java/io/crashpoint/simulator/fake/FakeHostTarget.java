@@ -20,7 +20,9 @@ public final class FakeHostTarget extends ForwardingTarget {
   /** What the host does wrong. */
   public enum Defect {
     NONE,
-    UNSYNCED_DELETION,
+    /** It is correct: after an I/O error, it starts without that replica. */
+SKIPS_UNREADABLE_REPLICAS,
+UNSYNCED_DELETION,
     /** It takes a replica without entries for a leftover at each start. */
     DELETES_EMPTY_REPLICAS,
     /** A deletion leaves the state in a directory that the next creation renames back. */
@@ -60,12 +62,23 @@ public final class FakeHostTarget extends ForwardingTarget {
       root = environment.getDataDirectory();
       syncRoot();
       for (int number = 0; number < Groups.MAX_GROUP_COUNT; number++) {
-        if (Files.exists(getDirectory(number)) && !isTakenForLeftover(number)) {
+        if (Files.exists(getDirectory(number)) && !isTakenForLeftover(number) && isReadable(number)) {
           startReplica(number);
         }
       }
       if (defect == Defect.THROWS_WITHOUT_REPLICAS && replicas.isEmpty()) {
         throw new IOException("no replica");
+      }
+    }
+
+    private boolean isReadable(int number) {
+      try {
+        if (defect == Defect.SKIPS_UNREADABLE_REPLICAS) {
+          Files.write(getDirectory(number).resolve("lock"), new byte[1]);
+        }
+        return true;
+      } catch (IOException exception) {
+        return false;
       }
     }
 

@@ -56,6 +56,18 @@ public record CapturedCrashPoint(
         host);
   }
 
+  /** Returns {@code recovery}, or a failed one if a workload's state broke its obligation. */
+  public IsolatedNode.Recovery checkWorkloads(IsolatedNode.Recovery recovery) {
+    if (host == null) {
+      return recovery.checkWorkload(workload);
+    }
+    IsolatedNode.Recovery checked = recovery;
+    for (HostObligation.Group group : host.groups()) {
+      checked = checked.checkWorkload(group.number(), group.workload());
+    }
+    return checked;
+  }
+
   /** Judges a {@code recovery} that has not failed, in every group. */
   public RecoveryCheck checkRecovery(IsolatedNode.Recovery recovery) {
     return host == null
@@ -79,9 +91,7 @@ public record CapturedCrashPoint(
         savedIndex,
         point.restoreStarted() ? workload.withoutFlush() : workload,
         storageSiteIndex,
-        nextSetup,
-        point.time(),
-        host);
+        nextSetup, point.time(), host != null && point.restoreStarted() ? host.withoutFlushes() : host);
   }
 
   /** Returns whether a wrong {@code recovery} is so only for what was saved after this point. */
