@@ -4,17 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Verdict;
+import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.Prober;
+import io.crashpoint.triage.probe.RunPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.crashpoint.model.coverage.Precondition;
 
 /** The bundled hosts of several groups. */
 class SeveralGroupsIT {
@@ -42,14 +54,49 @@ class SeveralGroupsIT {
     }
   }
 
+  /** A replica with one voter elects itself while the probe still waits for the other groups. */
+  @Test
+  void secondCrashOfAProbeDoesNotJudgeWhatARecoveredReplicaDidSince() {
+    try (Build build = ScriptRuns.loadBuild("raft")) {
+      Scenario scenario =
+          build.createScenario(
+              ConfigReader.parse(
+                  "script.yaml",
+                  "{cluster: {voters: 1, spares: 0, groups: 8}, disk: {latency: 20ms}, steps: [{select_groups: all}, {write: 2}]}"));
+      AtomicReference<CapturedCrashPoint> last = new AtomicReference<>();
+      Simulation.runScenario(
+          build.target(),
+          scenario,
+          new RunListener() {
+            @Override
+            public void onCrashPoint(CrashPoint point) {
+              last.set(CapturedCrashPoint.capturePoint(point, new RunPosition(0, 0)));
+            }
+          });
+      Prober prober = new Prober(scenario, false, true);
+      FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
+
+      assertThat(prober.probeCrash(last.get(), kill).points())
+          .hasSizeGreaterThan(8)
+          .allSatisfy(
+              point ->
+                  assertThat(
+                          prober.probeCrash(last.get().withRecoveryPoint(point), kill).findingId())
+                      .isEmpty());
+    }
+  }
+
   @Test
   void nodeWithALostDiskRejoinsEveryGroup() {
-    WorkloadExample.assertPass(ScriptRuns.runScript("cluster: {groups: 3}, steps: [{select_groups: all}, {write: 4}, {lose_disk: B}, {write: 4}, {catch_up: B}]"));
+    WorkloadExample.assertPass(
+        ScriptRuns.runScript(
+            "cluster: {groups: 3}, steps: [{select_groups: all}, {write: 4}, {lose_disk: B}, {write: 4}, {catch_up: B}]"));
   }
 
   @Test
   void eachReplicaHasAWorkloadStateOfItsOwn() throws IOException {
-    WorkloadExample example = new WorkloadExample("durable-workload", "counters/CounterWorkload.java");
+    WorkloadExample example =
+        new WorkloadExample("durable-workload", "counters/CounterWorkload.java");
 
     RunOutcome outcome = example.runScript(directory, "raft", LIFE_CYCLE);
 

@@ -17,9 +17,9 @@ import io.crashpoint.simulator.workload.Clients;
 import io.crashpoint.simulator.workload.PaddingIndex;
 import io.crashpoint.simulator.workload.ReplayCheck;
 import io.crashpoint.simulator.workload.RestartTraffic;
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One cluster's part of a run, with its clients and checks. A restore begins the next part. */
 final class ClusterRun {
@@ -50,7 +50,7 @@ final class ClusterRun {
     boolean hosted = context.scenario().settings().hasSeveralGroups();
     if (!hosted) {
       FullDiskCheck.attachToRun(context, group);
-    } 
+    }
     clients = attachGroup(group);
     if (earlier != null) {
       clients.continueCallIds(earlier.clients);
@@ -59,7 +59,7 @@ final class ClusterRun {
     operator = earlier == null ? new Operator() : earlier.operator;
     restoreSteps = new RestoreSteps(context, group, operator);
     runner = new StepRunner(context, group, clients, recorder, restoreSteps);
-    
+
     groupSteps = hosted ? new GroupSteps(context, recorder, runner, this::attachGroup) : null;
   }
 

@@ -127,10 +127,16 @@ class SeveralGroupsTest {
 
   @Test
   void hostMayOmitAReplicaThatItCouldNotRead() {
-    String script = "steps: [{write: 1}, {crash: {nodes: A, downtime: 1s}}, {crash: {nodes: A, kind: eio, at_call: %d, phase: recovery}}, {wait: 2s}]";
+    String script =
+        "steps: [{write: 1}, {crash: {nodes: A, downtime: 1s}}, {crash: {nodes: A, kind: eio, at_call: %d, phase: recovery}}, {wait: 2s}]";
 
     for (int call = 1; call <= 8; call++) {
-      assertThat(runScenario(Defect.SKIPS_UNREADABLE_REPLICAS, script.formatted(call), RunListener.NONE).verdict()).as("call %d", call).isEqualTo(Verdict.PASS);
+      assertThat(
+              runScenario(
+                      Defect.SKIPS_UNREADABLE_REPLICAS, script.formatted(call), RunListener.NONE)
+                  .verdict())
+          .as("call %d", call)
+          .isEqualTo(Verdict.PASS);
     }
   }
 

@@ -85,7 +85,11 @@ public sealed interface Event {
 
     /** Returns whether such a failure belongs to a whole process, and to none of its groups. */
     public boolean isProcessFailure() {
-      return this == STOPPED || this == THREW || this == HUNG || this == LEAKED || this == ACTIVE_AFTER_STOP;
+      return this == STOPPED
+          || this == THREW
+          || this == HUNG
+          || this == LEAKED
+          || this == ACTIVE_AFTER_STOP;
     }
 
     /** Returns whether a fault or a mask can make such a failure legal. */

@@ -36,6 +36,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,7 +201,8 @@ class SecondCrashFilterTest {
     Files.createFile(disk.getRoot().resolve(fileName));
     CapturedCrashPoint point = points.get(pointIndex);
     return point.withRecoveryPoint(
-        new IsolatedNode.RecoveryPoint(0, 0, disk.captureState(), point.time(), null, false));
+        new IsolatedNode.RecoveryPoint(
+            0, 0, disk.captureState(), point.time(), null, false, Set.of()));
   }
 
   private InjectedFault createFirstCrash() {

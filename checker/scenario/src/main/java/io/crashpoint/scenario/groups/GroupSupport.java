@@ -23,9 +23,7 @@ public final class GroupSupport {
   private static final List<Setting<?>> SINGLE_GROUP_SETTINGS =
       List.of(
           ClusterSettings.UPGRADE_FROM,
-          
           FaultSettings.DISK_ROLLBACK_PERCENT,
-          
           FaultSettings.RESTORE_PERCENT,
           FaultSettings.STEADY_STATE_PERCENT,
           TrafficSettings.LOAD_PERCENT,

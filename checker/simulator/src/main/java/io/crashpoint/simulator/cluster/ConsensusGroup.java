@@ -64,7 +64,7 @@ public final class ConsensusGroup {
   /** Asks the hosts on the {@link NodeSet} {@code nodeSet} to delete their replicas. */
   public void deleteReplicas(long nodeSet) {
     cluster.getDiskFaults().getBudget().recordReplicaDeletion();
-forEachHost(nodeSet, HostedReplicas::requestDeletion);
+    forEachHost(nodeSet, HostedReplicas::requestDeletion);
   }
 
   public void deleteGroup() {

@@ -183,7 +183,8 @@ public final class DiskFaults {
   /** Returns whether the group may have had a single voter. A branch replaces the later steps. */
   private boolean hasGroupOfOneVoter() {
     return hadOneVoter
-        || cluster.getGroups().stream().anyMatch(group -> hasOneVoter(group.getTrace().getInitialConfiguration()))
+        || cluster.getGroups().stream()
+            .anyMatch(group -> hasOneVoter(group.getTrace().getInitialConfiguration()))
         || context.startedSteps().getSteps().stream()
             .anyMatch(
                 step ->

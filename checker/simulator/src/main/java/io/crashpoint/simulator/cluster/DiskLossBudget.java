@@ -32,7 +32,7 @@ final class DiskLossBudget {
   private final Map<Integer, Long> missedIndexesByNode = new HashMap<>();
 
   private long lostNodes;
-private boolean replicaDeleted;
+  private boolean replicaDeleted;
   private long oldestCopyIndex = Long.MAX_VALUE;
 
   DiskLossBudget(RunContext context, Cluster cluster) {

@@ -31,7 +31,7 @@ final class GroupMember implements ReplicaHost {
   /** The id of the first message after the host last deleted this replica, or 0. */
   private long deletionMessageId;
 
-private int deletionCount;
+  private int deletionCount;
 
   /** Whether the group's trace shows a start since then. */
   private boolean started;
@@ -76,15 +76,17 @@ private int deletionCount;
   void recordDeletion(long nextMessageId) {
     if (started) {
       deletionMessageId = nextMessageId;
-deletionCount++;
+      deletionCount++;
       recovered = false;
       started = false;
     }
   }
 
-  int getDeletionCount() { return deletionCount; }
+  int getDeletionCount() {
+    return deletionCount;
+  }
 
-boolean hasRun() {
+  boolean hasRun() {
     return started;
   }
 

@@ -404,7 +404,12 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     for (Slot slot : slots) {
       ConsensusGroup group = slot.member.getGroup();
       if (slot.presence != Presence.ABSENT) {
-        replicas.add(new ExpectedReplica(group.getNumber(), group.getOrigin(), slot.presence, getWorkloadName(group.getNumber())));
+        replicas.add(
+            new ExpectedReplica(
+                group.getNumber(),
+                group.getOrigin(),
+                slot.presence,
+                getWorkloadName(group.getNumber())));
       }
       if (slot.presence != Presence.DELETING && slot.member.hasRun()) {
         TraceValidator validator = group.getValidator();
@@ -414,7 +419,8 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
                 group.getNumber(),
                 validator,
                 validator.captureObligation(node.getId()),
-                validator.getSavedIndex(), group.getWorkloadMonitor().getObligation(node)));
+                validator.getSavedIndex(),
+                group.getWorkloadMonitor().getObligation(node)));
       }
     }
     return new HostObligation(replicas, groups);

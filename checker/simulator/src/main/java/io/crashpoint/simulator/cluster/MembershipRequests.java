@@ -110,8 +110,10 @@ public final class MembershipRequests {
     if (members == 0 || (nodes & members) != 0) {
       return "the saved configuration " + saved + " had not removed " + NodeSet.formatNodes(nodes);
     }
-    if (getBudget().hasLostDisk()) { return "a node had lost its disk"; }
-if ((nodes & pendingVoters) != 0) {
+    if (getBudget().hasLostDisk()) {
+      return "a node had lost its disk";
+    }
+    if ((nodes & pendingVoters) != 0) {
       return "a requested voter change may still add " + NodeSet.formatNodes(nodes & pendingVoters);
     }
     for (ClusterNode peer : group.getCluster().getNodes()) {
@@ -174,7 +176,7 @@ if ((nodes & pendingVoters) != 0) {
                 .formatted(saved, role, NodeSet.formatNodes(removedNodes)),
             "a " + role + " was removed without a request");
     group.activateGroup();
-// The event belongs to a task of the node, which must end first.
+    // The event belongs to a task of the node, which must end first.
     context
         .queue()
         .scheduleAfter(

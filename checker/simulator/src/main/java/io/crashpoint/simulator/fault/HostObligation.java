@@ -3,11 +3,12 @@ package io.crashpoint.simulator.fault;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;
 import java.util.Map;
-import io.crashpoint.simulator.application.WorkloadObligation;
+import java.util.Set;
 
 /**
  * The bounds on what a host of several groups may recover if it crashes at one instant.
@@ -18,7 +19,15 @@ import io.crashpoint.simulator.application.WorkloadObligation;
 public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups) {
   /** What one replica must recover, by the model of its group. */
   public record Group(
-      int number, TraceValidator validator, RecoveryObligation obligation, long savedIndex, WorkloadObligation workload) {}
+      int number,
+      TraceValidator validator,
+      RecoveryObligation obligation,
+      long savedIndex,
+      WorkloadObligation workload) {
+    private Group withoutFlush() {
+      return new Group(number, validator, obligation, savedIndex, workload.withoutFlush());
+    }
+  }
 
   /** Returns the first check that fails, or else that of the first group. */
   public RecoveryCheck checkRecovery(Map<Integer, RecoveredState> statesByGroup) {
@@ -50,8 +59,18 @@ public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups)
             });
   }
 
-  /** Returns what remains once the workload of some group has begun a restore. */
-  public HostObligation withoutFlushes() {
-    return new HostObligation(replicas, groups.stream().map(group -> new Group(group.number(), group.validator(), group.obligation(), group.savedIndex(), group.workload().withoutFlush())).toList());
+  /**
+   * Returns what remains during a probe's recovery.
+   *
+   * @param recoveredGroups no model has seen what their replicas did after their recovery
+   * @param restoreStarted whether the workload of some group has begun a restore
+   */
+  public HostObligation narrowToRecovery(Set<Integer> recoveredGroups, boolean restoreStarted) {
+    return new HostObligation(
+        replicas,
+        groups.stream()
+            .filter(group -> !recoveredGroups.contains(group.number()))
+            .map(group -> restoreStarted ? group.withoutFlush() : group)
+            .toList());
   }
 }

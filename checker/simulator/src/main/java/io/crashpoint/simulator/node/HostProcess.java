@@ -25,8 +25,8 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
     /** Returns the replica of a group that is not absent. */
     Replica openReplica(int groupNumber);
 
-/** See {@link ExpectedReplica#workloadName}. */
-String getWorkloadName(int groupNumber);
+    /** See {@link ExpectedReplica#workloadName}. */
+    String getWorkloadName(int groupNumber);
 
     /** Ends the incarnation, because the host has lost that group or has revived it. */
     void reportViolation(int groupNumber, Event.FailureKind kind, FailureCause cause);
@@ -89,7 +89,7 @@ String getWorkloadName(int groupNumber);
     Replica replica = catalog.openReplica(groupNumber);
     replica.setRouter(() -> host == null ? null : host.findReplica(groupNumber));
     replica.openHostedWorkload(catalog.getWorkloadName(groupNumber));
-return replica;
+    return replica;
   }
 
   /** Records that the host has completed the deletion of its replica of {@code groupNumber}. */

@@ -40,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -66,7 +67,8 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   private final SortedSet<Long> repairs = new TreeSet<>();
   private final List<RecoveryPoint> points = new ArrayList<>();
   private final Map<Integer, List<Observation>> observationsByGroup = new HashMap<>();
-private boolean restoreStarted;
+  private boolean restoreStarted;
+  private Set<Integer> recoveredGroups = Set.of();
   private final CallCounter callCounter = new CallCounter();
   private final Map<Integer, RecoveredState> statesByGroup = new TreeMap<>();
 
@@ -111,7 +113,8 @@ private boolean restoreStarted;
     }
 
     public Recovery checkWorkload(int groupNumber, WorkloadObligation obligation) {
-      WorkloadProblem problem = state == null ? null : workload.findProblem(groupNumber, obligation);
+      WorkloadProblem problem =
+          state == null ? null : workload.findProblem(groupNumber, obligation);
       if (problem == null) {
         return this;
       }
@@ -130,6 +133,7 @@ private boolean restoreStarted;
    *     unsynced data
    * @param nextCall the address of that call; null at the end of the recovery
    * @param restoreStarted whether the workload's state has begun a restore
+   * @param recoveredGroups those whose replica has recovered earlier, and may have acted since
    */
   public record RecoveryPoint(
       int callIndex,
@@ -137,7 +141,8 @@ private boolean restoreStarted;
       DiskState disk,
       NodeTime time,
       @Nullable CallAddress nextCall,
-      boolean restoreStarted) {}
+      boolean restoreStarted,
+      Set<Integer> recoveredGroups) {}
 
   private IsolatedNode(
       RunContext context, int node, int incarnationNumber, DiskImage image, FileRoles roles) {
@@ -246,7 +251,8 @@ private boolean restoreStarted;
           Event.FailureKind.STALLED,
           new FailureCause("recovery did not finish", "the node did not apply a saved write"));
     }
-    Map<Integer, List<Observation>> observations = probe.incarnation.getDisk().isDamaged() ? Map.of() : probe.observationsByGroup;
+    Map<Integer, List<Observation>> observations =
+        probe.incarnation.getDisk().isDamaged() ? Map.of() : probe.observationsByGroup;
     ReadSet readSet = probe.incarnation.getDisk().getReadSet();
     List<FileSummary> files = probe.incarnation.endProcess().listFiles();
     probe.incarnation.releaseResources();
@@ -285,8 +291,9 @@ private boolean restoreStarted;
   }
 
   private void finishRecovery(RecoveredState recovered) {
+    capturePoint(0, null);
+    recoveredGroups = Set.copyOf(statesByGroup.keySet());
     if (--pendingCount == 0) {
-      capturePoint(0, null);
       state = recovered;
     }
   }
@@ -315,13 +322,19 @@ private boolean restoreStarted;
           incarnation.addReplica(
               context.withOrigin(expected.origin()),
               new ReplicaHost() {
-@Override
-public void observeWorkload(Observation observation) { addObservation(groupNumber, observation); }
+                @Override
+                public void observeWorkload(Observation observation) {
+                  addObservation(groupNumber, observation);
+                }
 
-@Override
-public void recordEvent(Event event) {
-if (event instanceof Event.Recovered recovered && statesByGroup.putIfAbsent(groupNumber, recovered.state()) == null) {
-                  finishRecovery(HOST_STATE); } } });
+                @Override
+                public void recordEvent(Event event) {
+                  if (event instanceof Event.Recovered recovered
+                      && statesByGroup.putIfAbsent(groupNumber, recovered.state()) == null) {
+                    finishRecovery(HOST_STATE);
+                  }
+                }
+              });
       if (expected.presence() == Presence.DELETING) {
         replica.detachFromGroup();
       } else {
@@ -386,10 +399,13 @@ if (event instanceof Event.Recovered recovered && statesByGroup.putIfAbsent(grou
                 disk.captureState(),
                 new NodeTime(incarnationNumber, queue.getNowMicros(), wallClockOffsetMillis),
                 nextCall,
-                restoreStarted));
+                restoreStarted,
+                recoveredGroups));
       }
-      mutationCount++;
-      previousCallHash = callHash;
+      if (nextCall != null) {
+        mutationCount++;
+        previousCallHash = callHash;
+      }
     }
   }
 

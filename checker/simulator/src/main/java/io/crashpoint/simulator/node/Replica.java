@@ -109,7 +109,10 @@ public final class Replica extends ProcessView implements NodeEnvironment, NodeO
   void openHostedWorkload(String name) throws IOException {
     Workload workload = context.getWorkload();
     if (workload != null) {
-      workloadDriver.openState(workload, WorkloadDriver.createDurableDirectory(getDataDirectory(), WorkloadDriver.KEY + "-" + name));
+      workloadDriver.openState(
+          workload,
+          WorkloadDriver.createDurableDirectory(
+              getDataDirectory(), WorkloadDriver.KEY + "-" + name));
     }
   }
 

@@ -6,9 +6,9 @@ import io.crashpoint.simulator.application.Observation;
 import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.application.WorkloadProblem;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import java.util.Map;
 
 /** What a workload's state did in a probe. It is a function of the disk, and is judged later. */
 public record WorkloadTrace(

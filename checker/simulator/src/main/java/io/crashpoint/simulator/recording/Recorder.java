@@ -167,7 +167,8 @@ public final class Recorder {
       Violation violation = trace.getValidator().getFirstViolation();
       if (violation != null && hostedViolation == null) {
         boolean shared = event instanceof Event.Failed failure && failure.kind().isProcessFailure();
-hostedViolation = violation.moveToHost(shared ? "" : trace.getName(), incarnation, sequence);
+        hostedViolation =
+            violation.moveToHost(shared ? "" : trace.getName(), incarnation, sequence);
       }
     }
     // An observer may record a further event, so every model must have this one before.

@@ -8,7 +8,8 @@ import io.crashpoint.scenario.setting.Settings;
  * @param origin the generation and the initial voters of its group
  * @param workloadName differs from that of every other replica that the node has had
  */
-public record ExpectedReplica(int groupNumber, Settings.Restore origin, Presence presence, String workloadName) {
+public record ExpectedReplica(
+    int groupNumber, Settings.Restore origin, Presence presence, String workloadName) {
   /** The operator's latest request for a replica, and whether the host has completed it. */
   public enum Presence {
     /** The host must not open it. */

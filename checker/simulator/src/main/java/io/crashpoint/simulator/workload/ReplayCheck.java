@@ -221,7 +221,7 @@ public final class ReplayCheck implements WorkloadMonitor {
   void reportProblem(ClusterNode node, WorkloadProblem problem) {
     if (!context.queue().isHalted()) {
       group.activateGroup();
-node.start();
+      node.start();
       node.failIncarnation(
           problem.kind(),
           incarnation -> FailureCause.create(problem, context.target(), context.scenario()));

@@ -21,8 +21,8 @@ public final class FakeHostTarget extends ForwardingTarget {
   public enum Defect {
     NONE,
     /** It is correct: after an I/O error, it starts without that replica. */
-SKIPS_UNREADABLE_REPLICAS,
-UNSYNCED_DELETION,
+    SKIPS_UNREADABLE_REPLICAS,
+    UNSYNCED_DELETION,
     /** It takes a replica without entries for a leftover at each start. */
     DELETES_EMPTY_REPLICAS,
     /** A deletion leaves the state in a directory that the next creation renames back. */
@@ -62,7 +62,9 @@ UNSYNCED_DELETION,
       root = environment.getDataDirectory();
       syncRoot();
       for (int number = 0; number < Groups.MAX_GROUP_COUNT; number++) {
-        if (Files.exists(getDirectory(number)) && !isTakenForLeftover(number) && isReadable(number)) {
+        if (Files.exists(getDirectory(number))
+            && !isTakenForLeftover(number)
+            && isReadable(number)) {
           startReplica(number);
         }
       }

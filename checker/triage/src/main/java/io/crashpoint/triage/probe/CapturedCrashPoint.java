@@ -91,7 +91,11 @@ public record CapturedCrashPoint(
         savedIndex,
         point.restoreStarted() ? workload.withoutFlush() : workload,
         storageSiteIndex,
-        nextSetup, point.time(), host != null && point.restoreStarted() ? host.withoutFlushes() : host);
+        nextSetup,
+        point.time(),
+        host == null
+            ? null
+            : host.narrowToRecovery(point.recoveredGroups(), point.restoreStarted()));
   }
 
   /** Returns whether a wrong {@code recovery} is so only for what was saved after this point. */

@@ -93,7 +93,9 @@ public final class Prober {
       CapturedCrashPoint point, FaultEffect effect, List<LostEffect> keptEffects) {
     DiskModel model = scenario.settings().getDiskModel(effect.kind());
     IsolatedNode.Recovery recovery =
-        point.checkWorkloads(recoverImage(point, effect, point.disk().createImage(model, effect.loss(), keptEffects)));
+        point.checkWorkloads(
+            recoverImage(
+                point, effect, point.disk().createImage(model, effect.loss(), keptEffects)));
     long leftovers = hashFiles(recovery.files(), point.roles());
     if (recovery.state() == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
