@@ -215,7 +215,7 @@ final class ModelSearch {
             node.snapshotIndex,
             node.install == null ? 0 : node.install.size(),
             model.log.durable.index,
-            model.promises.owed.index,
+            model.promises.requiredDurable.index,
             model.promises.acknowledged.index,
             model.vote.receivedTerm,
             node.log.size(),

@@ -18,7 +18,7 @@ record CrashKey(Disk disk, Promises promises) {
 
   record Promises(
       int node,
-      Entry owed,
+      Entry requiredDurable,
       Entry acknowledged,
       Vote vote,
       WorkloadObligation workload,
@@ -40,7 +40,7 @@ record CrashKey(Disk disk, Promises promises) {
         CapturedCrashPoint point, RecoveryObligation obligation, List<Promises> groups) {
       return new Promises(
           obligation.node,
-          obligation.owed,
+          obligation.requiredDurable,
           obligation.acknowledged,
           obligation.vote,
           point.workload(),

@@ -1,7 +1,7 @@
 package io.crashpoint.model.claim;
 
 /**
- * What a node owes when its log is not reported.
+ * What a node must keep when its log is not reported.
  *
  * @param term the term of the leader to which it last acknowledged entries
  * @param index the last index that its history must reach; at least {@code savedIndex}

@@ -44,8 +44,13 @@ final class DiskOriginRules {
     }
     Entry tip = Objects.requireNonNull(node.log.tip);
     Vote vote = new Vote(state.term(), state.votedFor());
-    if (promises.owed.isMissingFrom(tip)) {
-      addUndecided(model, node, Rule.DURABLE_ENTRY_LOST, "a history through " + tip, promises.owed);
+    if (promises.requiredDurable.isMissingFrom(tip)) {
+      addUndecided(
+          model,
+          node,
+          Rule.DURABLE_ENTRY_LOST,
+          "a history through " + tip,
+          promises.requiredDurable);
     } else if (!vote.coversVote(promises.vote)) {
       addUndecided(model, node, Rule.WRONG_RECOVERED_VOTE, vote, promises.vote);
     }
@@ -78,7 +83,7 @@ final class DiskOriginRules {
   private static void checkVote(
       Model model, NodeState node, int candidate, long term, @Nullable Message request) {
     String vote = "voted for " + NodeSet.formatNode(candidate) + " in term " + term;
-    Entry owed =
+    Entry requiredDurable =
         model.history.getCommonPrefix(
             node.disk.lostAcknowledged, model.history.getCommittedThrough(term - 1));
     if (node.disk.lostVotes.getOrDefault(term, candidate) != candidate) {
@@ -90,8 +95,9 @@ final class DiskOriginRules {
           vote + " and for another candidate on a lost disk, and the nodes have no common order");
     } else if (request != null
         && (request.logTerm() != 0 || request.index() == 0)
-        && (request.logTerm() < owed.term.number
-            || (request.logTerm() == owed.term.number && request.index() < owed.index))) {
+        && (request.logTerm() < requiredDurable.term.number
+            || (request.logTerm() == requiredDurable.term.number
+                && request.index() < requiredDurable.index))) {
       model.addUndecided(
           Rule.VOTE_FOR_STALE_LOG,
           node.id,
@@ -99,7 +105,7 @@ final class DiskOriginRules {
           node.sequence,
           vote
               + ", whose log lacks "
-              + owed
+              + requiredDurable
               + " from a lost disk, and no order shows whether that entry was saved by then");
     }
   }
@@ -113,7 +119,7 @@ final class DiskOriginRules {
         node.sequence,
         "recovered "
             + recovered
-            + ", but its own disk owes "
+            + ", but its own disk must keep "
             + promised
             + ", and the disk_origin is unknown");
   }

@@ -43,21 +43,27 @@ final class GapExpiryRules {
     }
   }
 
-  /** Runs after a commit. A disk that owes an entry after the horizon returns no hidden history. */
+  /**
+   * Runs after a commit. A disk that must keep an entry after the horizon returns no hidden
+   * history.
+   */
   static void expireGaps(Model model, NodeState node) {
     Entry horizon = node.gap.horizon;
     Entry tip = node.log.tip;
     if (horizon == null || tip == null || horizon.term.committed == null) {
       return;
     }
-    Entry owed = model.history.getCommonPrefix(node.promises.owed, horizon.term.committed);
-    if (Math.min(owed.index, node.log.commit.index) <= horizon.index) {
+    Entry requiredDurable =
+        model.history.getCommonPrefix(node.promises.requiredDurable, horizon.term.committed);
+    if (Math.min(requiredDurable.index, node.log.commit.index) <= horizon.index) {
       return;
     }
     node.gap.horizon = null;
     node.gap.hiddenLeaderTerm = horizon.term.number;
     node.promises.otherHistories =
-        node.log.heldHistories.stream().filter(held -> !owed.isMissingFrom(held)).toList();
+        node.log.heldHistories.stream()
+            .filter(held -> !requiredDurable.isMissingFrom(held))
+            .toList();
     if (node.gap.seen) {
       node.gap.seen = false;
       node.gap.expiredHorizon = horizon;

@@ -92,7 +92,7 @@ public final class GapTracker {
     GapState.Bounds bounds = node.gap.boundsBeforeGap;
     if (bounds != null && node.gap.onlyRecoveryMayBeHidden) {
       // One event cannot both end a recovery and truncate the log.
-      node.promises.owed = bounds.promises().owed;
+      node.promises.requiredDurable = bounds.promises().requiredDurable;
       node.promises.acknowledged = bounds.promises().acknowledged;
     }
     DiskOriginRules.recordStart(model, node, origin);
@@ -104,7 +104,7 @@ public final class GapTracker {
       node.disk.heldBeforeLoss = null;
     }
     if (origin != Event.DiskOrigin.RETAINED) {
-      node.gap.owedBeforeGap = null;
+      node.gap.requiredBeforeGap = null;
     }
     node.gap.captures.clearCaptures();
     node.gap.claimedCommitIndex = 0;

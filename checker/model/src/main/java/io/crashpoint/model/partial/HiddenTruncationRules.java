@@ -23,7 +23,7 @@ final class HiddenTruncationRules {
   /** Runs before a gap weakens the promises of {@code node}. */
   static void recordGap(NodeState node) {
     if (node.log.tip != null) {
-      node.gap.owedBeforeGap = node.promises.owed;
+      node.gap.requiredBeforeGap = node.promises.requiredDurable;
       node.gap.termBeforeGap = node.term;
     }
   }
@@ -41,34 +41,36 @@ final class HiddenTruncationRules {
         term.leader == sent.receiver()
             ? AcknowledgementRules.findAcknowledged(model, term, message)
             : null;
-    Entry owed = node.gap.owedBeforeGap;
-    if (entry != null && (owed == null || owed.isPrefixOf(entry))) {
-      node.gap.owedBeforeGap = entry;
+    Entry requiredDurable = node.gap.requiredBeforeGap;
+    if (entry != null && (requiredDurable == null || requiredDurable.isPrefixOf(entry))) {
+      node.gap.requiredBeforeGap = entry;
       node.gap.termBeforeGap = message.term();
     }
   }
 
   static void recordStateChange(NodeState node, Event event) {
-    if (node.gap.owedBeforeGap != null
+    if (node.gap.requiredBeforeGap != null
         && (event instanceof Event.EntryAppended
             || event instanceof Event.LogTruncated
             || event instanceof Event.InstallStarted
             || event instanceof Event.InstallFinished)) {
-      node.gap.owedBeforeGap = null;
+      node.gap.requiredBeforeGap = null;
     }
   }
 
   /** Runs after the rules have adopted {@code state}. */
   static void checkRecovered(Model model, NodeState node, RecoveredState state) {
-    Entry owed = node.gap.owedBeforeGap;
-    node.gap.owedBeforeGap = null;
+    Entry requiredDurable = node.gap.requiredBeforeGap;
+    node.gap.requiredBeforeGap = null;
     Entry tip = Objects.requireNonNull(node.log.tip);
-    if (owed == null || !owed.isMissingFrom(tip)) {
+    if (requiredDurable == null || !requiredDurable.isMissingFrom(tip)) {
       return;
     }
     Entry removed =
         Objects.requireNonNullElse(
-            owed.findAncestor(model.history.getCommonPrefix(owed, tip).index + 1), owed);
+            requiredDurable.findAncestor(
+                model.history.getCommonPrefix(requiredDurable, tip).index + 1),
+            requiredDurable);
     long firstTerm = Math.min(node.gap.termBeforeGap, state.term());
     if (model.history.terms.subMap(firstTerm, true, state.term(), true).values().stream()
         .noneMatch(term -> mayConflict(term, removed))) {
@@ -79,8 +81,8 @@ final class HiddenTruncationRules {
           node.sequence,
           "recovered a history through "
               + tip
-              + ", but owed "
-              + owed
+              + ", but had to keep "
+              + requiredDurable
               + " beside a gap, and the trace shows no leader whose log lacks "
               + removed);
     }

@@ -33,8 +33,8 @@ import org.jspecify.annotations.Nullable;
  * Finds a promise that a recovery broke when a gap took the promise out of the node's trace. The
  * peer that received the acknowledgement or vote recorded it too. If a chain of messages from that
  * receipt reached the node before a recovery, or after it and before any promise, then that
- * recovery owed it. After a lost disk, a chain must also lead from the start on the new disk to the
- * campaign or entry that the promise answers.
+ * recovery had to keep it. After a lost disk, a chain must also lead from the start on the new disk
+ * to the campaign or entry that the promise answers.
  */
 final class LostTailRules {
   /** A saved entry or a vote that {@code peer} was promised, after its event {@code origin}. */
@@ -126,10 +126,10 @@ final class LostTailRules {
     if (vote != null) {
       evidence.votes.add(createPromise(peer, message, vote));
     }
-    Entry owed = findPromisedEntry(peer, message);
-    if (owed != null && owed.index > evidence.promisedIndexesByPeer[peer]) {
-      evidence.promisedIndexesByPeer[peer] = owed.index;
-      evidence.entries.add(createPromise(peer, message, owed));
+    Entry requiredDurable = findPromisedEntry(peer, message);
+    if (requiredDurable != null && requiredDurable.index > evidence.promisedIndexesByPeer[peer]) {
+      evidence.promisedIndexesByPeer[peer] = requiredDurable.index;
+      evidence.entries.add(createPromise(peer, message, requiredDurable));
     }
   }
 
@@ -226,8 +226,11 @@ final class LostTailRules {
   }
 
   private void checkEntries(
-      int leader, Entry owed, Restart.Recovery recovery, Consumer<Violation> violations) {
-    if (owed.isMissingFrom(recovery.tip())) {
+      int leader,
+      Entry requiredDurable,
+      Restart.Recovery recovery,
+      Consumer<Violation> violations) {
+    if (requiredDurable.isMissingFrom(recovery.tip())) {
       RecoveryObligation obligation = recovery.obligation();
       violations.accept(
           new Defect(
@@ -237,14 +240,14 @@ final class LostTailRules {
                       + ", but "
                       + NodeSet.formatNode(leader)
                       + " had received its acknowledgement of "
-                      + owed)
+                      + requiredDurable)
               .createViolation(
                   obligation,
                   Comparison.createIncorrect(
-                      RecoveryRules.formatExpectedData(owed),
+                      RecoveryRules.formatExpectedData(requiredDurable),
                       RecoveryRules.formatData(recovery.state())),
                   RecoveryRules.compareVoters(
-                      model, obligation, recovery.state(), owed, recovery.tip())));
+                      model, obligation, recovery.state(), requiredDurable, recovery.tip())));
     }
   }
 }

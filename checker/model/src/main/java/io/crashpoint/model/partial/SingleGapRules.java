@@ -57,7 +57,7 @@ final class SingleGapRules {
     if (tip != null) {
       node.gap.singleGap = new SingleGap(node.sequence, tip, leadership);
       if (leadership != null) {
-        node.promises.owed = promises.owed;
+        node.promises.requiredDurable = promises.requiredDurable;
         node.promises.acknowledged = promises.acknowledged;
       }
     }
@@ -73,7 +73,7 @@ final class SingleGapRules {
     }
     checkHeldEntry(model, node, gap, entry);
     if (gap.leadership() != null && node.log.tip == null && entry.isPrefixOf(gap.tip())) {
-      node.promises.raiseOwed(entry);
+      node.promises.raiseRequiredDurable(entry);
     }
   }
 

@@ -238,7 +238,7 @@ public final class RestoreRules {
     }
     if (last != null) {
       model.history.markSaved(last);
-      node.promises.raiseOwed(last);
+      node.promises.raiseRequiredDurable(last);
     }
   }
 

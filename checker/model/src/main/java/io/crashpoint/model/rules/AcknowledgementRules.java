@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: an acknowledgement leaves a node only after durability notices for its entries and its
- * term. From then on the node owes them.
+ * term. From then on the node must keep them.
  */
 public final class AcknowledgementRules {
   private AcknowledgementRules() {}

@@ -179,9 +179,9 @@ public final class CommitRules {
     }
     MembershipRules.checkCommittedChange(model, node, entry, holders);
     // After a gap, node.log.durable is only an upper bound; an observed notice also raises what is
-    // owed.
+    // required to be durable.
     if (node.log.durable.index >= Math.max(entry.index, term.firstIndex)
-        && (model.complete || entry.isPrefixOf(node.promises.owed))) {
+        && (model.complete || entry.isPrefixOf(node.promises.requiredDurable))) {
       node.promises.raiseAcknowledged(entry, term.number);
     }
   }

@@ -146,7 +146,7 @@ public final class LifecycleRules {
 
   /**
    * What a recovery returns may still be unsynced, so it raises no promise. The node may
-   * acknowledge it without a further notice, and owes it from then on.
+   * acknowledge it without a further notice, and must keep it from then on.
    */
   private static void adoptState(NodeState node, RecoveredState state, Entry snapshot, Entry tip) {
     Promises promises = node.promises;
@@ -176,7 +176,7 @@ public final class LifecycleRules {
     if (stopped || model.complete) {
       node.endIncarnation();
     }
-    // No fault excuses an endless loop or a wrong state. Refusing to run on a replaced disk is
+    // No fault exempts an endless loop or a wrong state. Refusing to run on a replaced disk is
     // safe.
     if ((failure.faultInjected() && failure.kind().isExemptible())
         || (node.disk.replaced && stopped && !node.gap.mayBeRetainedDisk())) {
@@ -208,18 +208,18 @@ public final class LifecycleRules {
 
   public static Violation createRecoveryFailure(
       RecoveryObligation obligation, Event.Failed failure) {
-    Membership owed = obligation.owed.membership;
+    Membership requiredDurable = obligation.requiredDurable.membership;
     SubCase subCase = classifyFailure(failure, true);
     return new Defect(subCase, subCase.getId() + " during recovery: " + failure.reason())
         .createViolation(
             obligation,
             new Comparison(
                 Answer.UNKNOWN,
-                RecoveryRules.formatExpectedData(obligation.owed),
+                RecoveryRules.formatExpectedData(obligation.requiredDurable),
                 "none recovered"),
             new Comparison(
                 Answer.UNKNOWN,
-                owed == null ? "" : owed.configuration().toString(),
+                requiredDurable == null ? "" : requiredDurable.configuration().toString(),
                 "none recovered"));
   }
 

@@ -100,7 +100,8 @@ public final class LogRules {
     checkLeaderKeepsLog(model, node, kept);
     Entry install = node.log.install;
     Entry removed = tip.findAncestor(kept.index + 1);
-    // Entries that an incoming snapshot replaces may leave memory early, but the disk still owes
+    // Entries that an incoming snapshot replaces may leave memory early, but the disk must still
+    // keep
     // them.
     boolean replaced =
         install != null
@@ -111,7 +112,7 @@ public final class LogRules {
       model.recordPrecondition(Precondition.TRUNCATION);
       checkDiscard(
           model, node, kept, SubCase.TRUNCATION_BELOW_COMMIT, SubCase.TRUNCATION_WITHOUT_CONFLICT);
-      node.promises.lowerOwed(model.history, kept);
+      node.promises.lowerRequiredDurable(model.history, kept);
     }
     node.addHistory(tip);
     node.log.tip = kept;
@@ -184,13 +185,13 @@ public final class LogRules {
   }
 
   private static void rejectDiscard(
-      Model model, NodeState node, Entry kept, Entry owed, Defect defect) {
+      Model model, NodeState node, Entry kept, Entry requiredDurable, Defect defect) {
     model.rejectEvent(
         node,
         defect,
-        Comparison.createIncorrect("history through " + owed, "history through " + kept),
+        Comparison.createIncorrect("history through " + requiredDurable, "history through " + kept),
         MembershipRules.compareVoters(
-            owed.membership,
+            requiredDurable.membership,
             kept.membership == null ? null : kept.membership.configuration(),
             node.joining));
   }
@@ -221,7 +222,7 @@ public final class LogRules {
     if (covered.index > node.log.durable.index) {
       node.log.durable = covered;
     }
-    node.promises.raiseOwed(covered);
+    node.promises.raiseRequiredDurable(covered);
     node.log.truncationPending &= covered != entry;
   }
 }

@@ -53,7 +53,8 @@ public final class RecoveryRules {
         obligation.acknowledged.index > 0 || obligation.acknowledgement.index() > 0);
     model.recordPrecondition(
         Precondition.RECOVERY_AFTER_SNAPSHOT_REQUEST, obligation.acknowledgedSnapshotIndex > 0);
-    model.recordPrecondition(Precondition.RECOVERY_AFTER_NOTICE, obligation.owed.index > 0);
+    model.recordPrecondition(
+        Precondition.RECOVERY_AFTER_NOTICE, obligation.requiredDurable.index > 0);
     model.recordPrecondition(
         Precondition.RECOVERY_AFTER_VOTE, obligation.vote.candidate() != NodeSet.NO_NODE);
     model.recordPrecondition(
@@ -75,7 +76,9 @@ public final class RecoveryRules {
     defect = defect == null ? SnapshotRules.findLostSnapshot(obligation, state) : defect;
     Answer data = getAnswer(dataMismatch, recovered.tip().state != null);
     Answer voters =
-        getAnswer(votersMismatch, findExpectedMembership(obligation.owed, recovered.tip()) != null);
+        getAnswer(
+            votersMismatch,
+            findExpectedMembership(obligation.requiredDurable, recovered.tip()) != null);
     Violation violation =
         defect == null
             ? null
@@ -122,7 +125,7 @@ public final class RecoveryRules {
           recovered.defect(),
           "a snapshot and a log that form one history of entries which leaders created, without holes",
           formatData(state));
-    } else if (obligation.owed.isMissingFrom(tip)) {
+    } else if (obligation.requiredDurable.isMissingFrom(tip)) {
       boolean acknowledged = obligation.acknowledged.isMissingFrom(tip);
       return new Mismatch(
           new Defect(
@@ -132,8 +135,8 @@ public final class RecoveryRules {
                   + ", but it had "
                   + (acknowledged
                       ? "acknowledged " + obligation.acknowledged
-                      : "reported " + obligation.owed + " durable")),
-          formatExpectedData(obligation.owed),
+                      : "reported " + obligation.requiredDurable + " durable")),
+          formatExpectedData(obligation.requiredDurable),
           formatData(state));
     } else if (!obligation.mayHaveHeld(tip)) {
       return new Mismatch(
@@ -219,10 +222,12 @@ public final class RecoveryRules {
         : entry.isMissingFrom(obligation.saved);
   }
 
-  /** A configuration entry that the node owes binds it even if recovery lost the entry. */
-  private static @Nullable Membership findExpectedMembership(Entry lastOwed, Entry tip) {
-    Membership owed = lastOwed.membership;
-    return owed != null && owed.entry().isMissingFrom(tip) ? owed : tip.membership;
+  /** A configuration entry that the node must keep binds it even if recovery lost the entry. */
+  private static @Nullable Membership findExpectedMembership(Entry lastRequired, Entry tip) {
+    Membership requiredDurable = lastRequired.membership;
+    return requiredDurable != null && requiredDurable.entry().isMissingFrom(tip)
+        ? requiredDurable
+        : tip.membership;
   }
 
   private static @Nullable Mismatch checkVoters(
@@ -232,7 +237,7 @@ public final class RecoveryRules {
       RecoveredHistory recovered) {
     Configuration actual = state.configuration();
     Entry snapshot = Objects.requireNonNullElse(recovered.snapshot(), model.history.root);
-    Membership newest = findExpectedMembership(obligation.owed, recovered.tip());
+    Membership newest = findExpectedMembership(obligation.requiredDurable, recovered.tip());
     Membership expected = findViolatedMembership(model, obligation, newest, state);
     if (newest != null && expected != null) {
       SubCase subCase =
@@ -274,10 +279,17 @@ public final class RecoveryRules {
     return null;
   }
 
-  /** Compares the recovered voters with those of {@code tip}, for a node that owes {@code owed}. */
+  /**
+   * Compares the recovered voters with those of {@code tip}, for a node that must keep {@code
+   * requiredDurable}.
+   */
   public static Comparison compareVoters(
-      Model model, RecoveryObligation obligation, RecoveredState state, Entry owed, Entry tip) {
-    Membership newest = findExpectedMembership(owed, tip);
+      Model model,
+      RecoveryObligation obligation,
+      RecoveredState state,
+      Entry requiredDurable,
+      Entry tip) {
+    Membership newest = findExpectedMembership(requiredDurable, tip);
     Membership expected = findViolatedMembership(model, obligation, newest, state);
     if (expected != null) {
       return Comparison.createIncorrect(expected.configuration(), state.configuration());
@@ -363,10 +375,10 @@ public final class RecoveryRules {
         SubCase.VOTE_NEVER_CAST, "recovered " + vote + ", which that node never requested");
   }
 
-  public static String formatExpectedData(Entry owed) {
-    return owed.index == 0
+  public static String formatExpectedData(Entry requiredDurable) {
+    return requiredDurable.index == 0
         ? "one history without holes"
-        : "one history without holes that includes " + owed;
+        : "one history without holes that includes " + requiredDurable;
   }
 
   public static String formatData(RecoveredState state) {

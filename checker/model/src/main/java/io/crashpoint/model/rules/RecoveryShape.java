@@ -21,7 +21,7 @@ final class RecoveryShape {
     RecoveryShape shape = new RecoveryShape();
     Entry tip = recovered.tip();
     shape.addFlag(obligation.diskReplaced);
-    shape.addRelation(tip, obligation.owed);
+    shape.addRelation(tip, obligation.requiredDurable);
     shape.addRelation(tip, obligation.acknowledged);
     shape.addRelation(tip, obligation.durable);
     shape.addRelation(tip, obligation.tip);

@@ -136,8 +136,8 @@ public final class SnapshotRules {
     node.log.loadedSnapshots.add(entry);
     node.log.highestIndex = Math.max(node.log.highestIndex, entry.index);
     node.addHistory(entry);
-    if (!entry.isPrefixOf(node.promises.owed)) {
-      node.promises.lowerOwed(model.history, entry);
+    if (!entry.isPrefixOf(node.promises.requiredDurable)) {
+      node.promises.lowerRequiredDurable(model.history, entry);
     }
   }
 
@@ -180,7 +180,7 @@ public final class SnapshotRules {
         LogRules.checkDiscard(
             model, node, kept, SubCase.INSTALL_BELOW_COMMIT, SubCase.INSTALL_WITHOUT_CONFLICT);
       }
-      node.promises.lowerOwed(model.history, kept);
+      node.promises.lowerRequiredDurable(model.history, kept);
       if (tip != kept) {
         if (tip != null) {
           LogRules.checkLeaderKeepsLog(model, node, kept);
@@ -193,7 +193,7 @@ public final class SnapshotRules {
     }
     // No appended configuration entry remains that could still await its adoption.
     node.configurationJustAppended &= kept != entry;
-    node.promises.raiseOwed(entry);
+    node.promises.raiseRequiredDurable(entry);
     if (entry.index > node.log.commit.index) {
       node.log.commit = entry;
     }

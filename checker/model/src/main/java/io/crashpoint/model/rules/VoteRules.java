@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Invariant: a node casts one durable vote in a term, for a candidate whose log is at least as up
- * to date as what the node owes.
+ * to date as what the node must keep.
  */
 public final class VoteRules {
   private static final long ALL_NODES = -1;
@@ -99,7 +99,7 @@ public final class VoteRules {
     // bound only by what the node acknowledged in earlier terms.
     Promises promises = node.promises;
     if (node.vote.durable != null && !node.vote.durable.coversVote(requested)) {
-      node.vote.requests[candidate] = new VoteState.Request(message, promises.owed);
+      node.vote.requests[candidate] = new VoteState.Request(message, promises.requiredDurable);
     } else if (promises.acknowledgedTerm < message.term()) {
       node.vote.requests[candidate] = new VoteState.Request(message, promises.acknowledged);
     }
@@ -121,9 +121,10 @@ public final class VoteRules {
     if (request == null) {
       return;
     }
-    Entry owed = model.history.getCommonPrefix(request.owed(), node.promises.owed);
+    Entry requiredDurable =
+        model.history.getCommonPrefix(request.requiredDurable(), node.promises.requiredDurable);
     checkCandidateLog(
-        model, node, candidate, request.message(), owed, SubCase.CANDIDATE_LOG_BEHIND);
+        model, node, candidate, request.message(), requiredDurable, SubCase.CANDIDATE_LOG_BEHIND);
     if (mustAbstain) {
       checkLostDisk(model, node, candidate, request.message());
     }
@@ -309,17 +310,28 @@ public final class VoteRules {
         // Without an order, only the node's own commit shows that an entry was saved by now.
         committed = model.history.getCommonPrefix(committed, node.disk.lostCommit);
       }
-      Entry owed = model.history.getCommonPrefix(node.disk.lostAcknowledged, committed);
-      checkCandidateLog(model, node, candidate, request, owed, SubCase.VOTED_BEFORE_CATCH_UP);
+      Entry requiredDurable = model.history.getCommonPrefix(node.disk.lostAcknowledged, committed);
+      checkCandidateLog(
+          model, node, candidate, request, requiredDurable, SubCase.VOTED_BEFORE_CATCH_UP);
     }
   }
 
   private static void checkCandidateLog(
-      Model model, NodeState node, int candidate, Message request, Entry owed, SubCase subCase) {
+      Model model,
+      NodeState node,
+      int candidate,
+      Message request,
+      Entry requiredDurable,
+      SubCase subCase) {
     boolean carriesLogTerm = request.logTerm() != 0 || request.index() == 0;
-    model.recordPrecondition(subCase.getPrecondition(), carriesLogTerm && owed.index > 0);
+    model.recordPrecondition(
+        subCase.getPrecondition(), carriesLogTerm && requiredDurable.index > 0);
     if (carriesLogTerm
-        && isBehind(request.logTerm(), request.index(), owed.term.number, owed.index)) {
+        && isBehind(
+            request.logTerm(),
+            request.index(),
+            requiredDurable.term.number,
+            requiredDurable.index)) {
       model.rejectEvent(
           node,
           subCase,
@@ -329,8 +341,8 @@ public final class VoteRules {
               + NodeSet.formatNode(candidate)
               + ", whose log ends at "
               + Entry.formatPosition(request.index(), request.logTerm())
-              + ", but it owes "
-              + owed);
+              + ", but it must keep "
+              + requiredDurable);
     }
   }
 

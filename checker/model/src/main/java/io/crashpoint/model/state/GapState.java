@@ -20,16 +20,18 @@ public final class GapState {
   /** A missing event, and the durable vote before it. */
   public record VoteGap(long sequence, Vote previous) {}
 
-  /** What the node owes if a disk of unknown origin is its own; null after the next recovery. */
+  /**
+   * What the node must keep if a disk of unknown origin is its own; null after the next recovery.
+   */
   public @Nullable Promises promisesIfRetained;
 
   /**
-   * What the node owed before the gaps that hide its log, or has acknowledged since; null once a
-   * change of it is observed.
+   * What the node had to keep before the gaps that hide its log, or has acknowledged since; null
+   * once a change of it is observed.
    */
-  public @Nullable Entry owedBeforeGap;
+  public @Nullable Entry requiredBeforeGap;
 
-  /** The node's term when {@link #owedBeforeGap} was set. */
+  /** The node's term when {@link #requiredBeforeGap} was set. */
   public long termBeforeGap;
 
   public final HiddenCaptures captures = new HiddenCaptures();

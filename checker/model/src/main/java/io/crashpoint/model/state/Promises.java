@@ -30,9 +30,9 @@ public final class Promises {
   }
 
   /** The lower bound: what the node acknowledged or reported durable. */
-  public Entry owed;
+  public Entry requiredDurable;
 
-  /** The part of {@link #owed} that a leader may have counted. */
+  /** The part of {@link #requiredDurable} that a leader may have counted. */
   public Entry acknowledged;
 
   /** A lower bound of the node's term when {@link #acknowledged} was last raised. */
@@ -56,12 +56,12 @@ public final class Promises {
   public @Nullable VoteList requestedVotes = new VoteList(Vote.NONE, null);
 
   public Promises(Entry root) {
-    owed = root;
+    requiredDurable = root;
     acknowledged = root;
   }
 
   public Promises(Promises original) {
-    owed = original.owed;
+    requiredDurable = original.requiredDurable;
     acknowledged = original.acknowledged;
     acknowledgedTerm = original.acknowledgedTerm;
     vote = original.vote;
@@ -71,9 +71,9 @@ public final class Promises {
     requestedVotes = original.requestedVotes;
   }
 
-  public void raiseOwed(Entry entry) {
-    if (entry.index >= owed.index) {
-      owed = entry;
+  public void raiseRequiredDurable(Entry entry) {
+    if (entry.index >= requiredDurable.index) {
+      requiredDurable = entry;
       // A durable entry rules out every history that lacks it.
       if (otherHistories != null && !otherHistories.isEmpty()) {
         otherHistories =
@@ -83,7 +83,7 @@ public final class Promises {
   }
 
   public void raiseAcknowledged(Entry entry, long term) {
-    raiseOwed(entry);
+    raiseRequiredDurable(entry);
     if (entry.index >= acknowledged.index) {
       acknowledged = entry;
       acknowledgedTerm = term;
@@ -101,7 +101,7 @@ public final class Promises {
         getLater(
             history.getCommonPrefix(acknowledged, committed),
             history.getCommonPrefix(acknowledged, commit));
-    owed = getLater(acknowledged, history.getCommonPrefix(owed, commit));
+    requiredDurable = getLater(acknowledged, history.getCommonPrefix(requiredDurable, commit));
     otherHistories = null;
   }
 
@@ -110,8 +110,8 @@ public final class Promises {
   }
 
   /** Releases the node from the entries that are not in {@code kept}. */
-  public void lowerOwed(History history, Entry kept) {
-    owed = history.getCommonPrefix(owed, kept);
+  public void lowerRequiredDurable(History history, Entry kept) {
+    requiredDurable = history.getCommonPrefix(requiredDurable, kept);
     acknowledged = history.getCommonPrefix(acknowledged, kept);
   }
 

@@ -18,7 +18,7 @@ public final class RecoveryObligation {
   public final boolean foreignDisk;
 
   /** The lower bounds. */
-  public final Entry owed;
+  public final Entry requiredDurable;
 
   public final Entry acknowledged;
   public final Vote vote;
@@ -58,7 +58,7 @@ public final class RecoveryObligation {
     diskReplaced = state.disk.replaced;
     joining = state.joining;
     foreignDisk = state.disk.foreign;
-    owed = promises.owed;
+    requiredDurable = promises.requiredDurable;
     acknowledged = promises.acknowledged;
     vote = promises.vote;
     acknowledgement = promises.acknowledgement;
@@ -85,7 +85,7 @@ public final class RecoveryObligation {
         || tip == null
         || otherHistories == null
         || !entry.isMissingFrom(tip)
-        || !entry.isMissingFrom(owed)
+        || !entry.isMissingFrom(requiredDurable)
         || otherHistories.stream().anyMatch(other -> !entry.isMissingFrom(other));
   }
 }

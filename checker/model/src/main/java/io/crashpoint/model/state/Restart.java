@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** An incarnation that is known to have sent no acknowledgement and no vote so far. */
 public final class Restart {
-  /** What the incarnation recovered, and what it owed at that time. */
+  /** What the incarnation recovered, and what it had to keep at that time. */
   public record Recovery(RecoveryObligation obligation, RecoveredState state, Entry tip) {}
 
   /** The value of {@link DiskOriginState#firstIncarnation} at this restart. */

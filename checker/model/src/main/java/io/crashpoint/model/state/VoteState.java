@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The votes that a node cast and received, and the terms that it has heard of. */
 public final class VoteState {
-  /** A peer's first vote request of a term, and what this node owed when it arrived. */
-  public record Request(Message message, Entry owed) {}
+  /** A peer's first vote request of a term, and what this node had to keep when it arrived. */
+  public record Request(Message message, Entry requiredDurable) {}
 
   public @Nullable Vote durable;
 

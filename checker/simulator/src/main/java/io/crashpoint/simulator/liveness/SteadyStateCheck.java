@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * What a cluster owes once it has recovered from all faults: elections and installs end, and the
+ * What a cluster must do once it has recovered from all faults: elections and installs end, and the
  * operator's requests for snapshots, a voter change, a leadership transfer and a backup are carried
  * out.
  */
