@@ -28,55 +28,60 @@ public final class Distribution {
    */
   private static final String SETTINGS =
       """
-      setting                       | RACES                  | MIXED    | LARGE_SIZE | CYCLE | extreme
-      cluster.voters                | 1 2 3*13 4*2 5*4       | "        | "          | "     |
-      traffic.operations            | 2 6                    | 2*3 6 16 | "          | "     |
-      traffic.clients               |                        |          |            |       | 16 32
-      traffic.read_percent          |                        |          |            |       | 60 90
-      traffic.value_bytes           |                        |          |            |       | 1 5000 9000
-      traffic.large_size_percent    | 0                      | 0        | 100        | 0     |
-      traffic.load_percent          | 0                      | 15       | 0          | 0     |
-      snapshot.bytes                | 1KB 3KB*3 6KB 20KB     | "        | "          | "     | 0 100KB
-      snapshot.chunk_bytes          | 1KiB*4 4KiB 64KiB      | "        |            | 1KiB  |
-      snapshot.interval             |                        |          |            |       | 1 2 4
-      disk.latency                  | 200us*3 1ms*2 2ms 10ms | "        |            |       |
-      disk.stall_percent            | 0*3 1                  | "        | "          | "     | 4 15
-      network.loss_percent          | 0*3 2                  | "        | "          | "     |
-      network.duplicate_percent     |                        |          |            |       | 15 50
-      network.reorder_percent       |                        |          |            |       | 15 50
-      clock.skew_percent            | 0*3 5*2 25             | "        | "          | "     |
-      faults.crashes                | 0*2 1 2                | 0 1*3 2  | "          | "     | 12 30
-      faults.process_kill_percent   |                        |          |            |       | 80
-      faults.group_crash_percent    |                        |          |            |       | 60
-      faults.recovery_crash_percent |                        |          |            |       | 80
-      faults.install_crash_percent  | 0                      | 0        | 0          | 0     | 100
-      faults.io_errors              | 0                      | 0*2 1 4  | 0*2 1      | "     | 8 20
-      faults.slow_calls             | 0                      | 0        | 0          | 0     | 8 20
-      faults.partitions             | 0                      | 0        | 0          | 0     | 4
-      faults.pauses                 | 0                      | 0        | 0          | 0     | 5
-      faults.leader_changes         | 0*2 1                  | 0 2 4    | 0*2 1      | "     | 3 6
-      faults.installs               | 0                      | 0*2 1    | 0          | 0     | 3 5
-      faults.voter_changes          | 0                      | 0 1 2    | 0*2 1      | "     | 3 6
-      faults.learner_changes        | 0                      | 0*2 2    | 0          | 0     |
-      faults.rejoin_percent         | 0                      | 15       | 0          | 0     |
-      faults.lost_disk_percent      | 0                      | 25       | 0          | 0     | 100
-      faults.disk_rollback_percent  | 0                      | 40       | 0          | 0     | 100
-      faults.clean_stops            | 0                      | 0*2 2    | 0          | 0     | 2 5
-      faults.reconfigurations       | 0                      | 0*2 1    | 0          | 0     | 2 4
-      faults.resource_limits        | 0                      | 0*2 1    | 0          | 0     | 2 4
-      faults.state_machine_errors   | 0                      | 0*3 1    | 0          | 0     |
-      faults.clock_jumps            | 0                      | 0*3 1    | 0          | 0     |
-      faults.idle_percent           | 0                      | 5        | 0          | 0     |
-      faults.cycle_percent          | 0                      | 0        | 0          | 100   | 50
-      faults.majority_percent       | 0                      | 60       | 0          | 0     |
-      faults.restore_percent        | 0                      | 10       | 10         | 0     |
-      faults.random_steps           | 0                      | 0        | 0          | 0     |
-      faults.steady_state_percent   | 10                     | 30       | 10         | 10    |
+      setting                       | RACES                  | MIXED    | LARGE_SIZE | CYCLE | HISTORIES              | extreme
+      cluster.voters                | 1 2 3*13 4*2 5*4       | "        | "          | "     | 3 4 5*4                |
+      traffic.operations            | 2 6                    | 2*3 6 16 | "          | "     | 2                      |
+      traffic.clients               |                        |          |            |       |                        | 16 32
+      traffic.read_percent          |                        |          |            |       |                        | 60 90
+      traffic.value_bytes           |                        |          |            |       |                        | 1 5000 9000
+      traffic.large_size_percent    | 0                      | 0        | 100        | 0     | 0                      |
+      traffic.load_percent          | 0                      | 15       | 0          | 0     | 0                      |
+      snapshot.bytes                | 1KB 3KB*3 6KB 20KB     | "        | "          | "     | 1KB 3KB*3 6KB 20KB     | 0 100KB
+      snapshot.chunk_bytes          | 1KiB*4 4KiB 64KiB      | "        |            | 1KiB  | 1KiB*4 4KiB 64KiB      |
+      snapshot.interval             |                        |          |            |       | 0*2 3 7 25             | 1 2 4
+      disk.latency                  | 200us*3 1ms*2 2ms 10ms | "        |            |       | 200us*3 1ms*2 2ms 10ms |
+      disk.stall_percent            | 0*3 1                  | "        | "          | "     | 0                      | 4 15
+      network.loss_percent          | 0*3 2                  | "        | "          | "     | 0*7 2                  |
+      network.duplicate_percent     |                        |          |            |       |                        | 15 50
+      network.reorder_percent       |                        |          |            |       |                        | 15 50
+      clock.skew_percent            | 0*3 5*2 25             | "        | "          | "     | 0*3 5                  |
+      faults.crashes                | 0*2 1 2                | 0 1*3 2  | "          | "     | 0*3 1                  | 12 30
+      faults.process_kill_percent   |                        |          |            |       |                        | 80
+      faults.group_crash_percent    |                        |          |            |       |                        | 60
+      faults.recovery_crash_percent |                        |          |            |       |                        | 80
+      faults.install_crash_percent  | 0                      | 0        | 0          | 0     | 0                      | 100
+      faults.io_errors              | 0                      | 0*2 1 4  | 0*2 1      | "     | 0                      | 8 20
+      faults.slow_calls             | 0                      | 0        | 0          | 0     | 0                      | 8 20
+      faults.partitions             | 0                      | 0        | 0          | 0     | 0                      | 4
+      faults.pauses                 | 0                      | 0        | 0          | 0     | 0                      | 5
+      faults.leader_changes         | 0*2 1                  | 0 2 4    | 0*2 1      | "     | 0                      | 3 6
+      faults.installs               | 0                      | 0*2 1    | 0          | 0     | 0                      | 3 5
+      faults.voter_changes          | 0                      | 0 1 2    | 0*2 1      | "     | 0                      | 3 6
+      faults.learner_changes        | 0                      | 0*2 2    | 0          | 0     | 0                      |
+      faults.rejoin_percent         | 0                      | 15       | 0          | 0     | 0                      |
+      faults.lost_disk_percent      | 0                      | 25       | 0          | 0     | 0                      | 100
+      faults.disk_rollback_percent  | 0                      | 40       | 0          | 0     | 0                      | 100
+      faults.clean_stops            | 0                      | 0*2 2    | 0          | 0     | 0                      | 2 5
+      faults.reconfigurations       | 0                      | 0*2 1    | 0          | 0     | 0                      | 2 4
+      faults.resource_limits        | 0                      | 0*2 1    | 0          | 0     | 0                      | 2 4
+      faults.state_machine_errors   | 0                      | 0*3 1    | 0          | 0     | 0                      |
+      faults.clock_jumps            | 0                      | 0*3 1    | 0          | 0     | 0                      |
+      faults.idle_percent           | 0                      | 5        | 0          | 0     | 0                      |
+      faults.cycle_percent          | 0                      | 0        | 0          | 100   | 0                      | 50
+      faults.majority_percent       | 0                      | 60       | 0          | 0     | 0                      |
+      faults.restore_percent        | 0                      | 10       | 10         | 0     | 0                      |
+      faults.random_steps           | 0                      | 0        | 0          | 0     | 0                      |
+      faults.steady_state_percent   | 10                     | 30       | 10         | 10    | 10                     |
       """;
 
   /** A generator without a column uses the first. */
   private static final List<Generator> COLUMNS =
-      List.of(Generator.RACES, Generator.MIXED, Generator.LARGE_SIZE, Generator.CYCLE);
+      List.of(
+          Generator.RACES,
+          Generator.MIXED,
+          Generator.LARGE_SIZE,
+          Generator.CYCLE,
+          Generator.HISTORIES);
 
   private static final Map<Setting<?>, List<List<?>>> CELLS_BY_SETTING = parseTable();
 
@@ -147,6 +152,9 @@ public final class Distribution {
     DEPOSITION(Role.ACTIVITY, 3, FaultSettings.LEADER_CHANGES),
     FAILOVER(Role.ACTIVITY, 2, FaultSettings.LEADER_CHANGES),
     BACKLOG(Role.ACTIVITY, 1, FaultSettings.PAUSES),
+    HANDOVER(Role.ACTIVITY, 1, FaultSettings.LEADER_CHANGES),
+    REPLACEMENT(Role.ACTIVITY, 1, FaultSettings.VOTER_CHANGES),
+    RECOVERY(Role.ACTIVITY, 2, FaultSettings.CRASHES),
 
     STALL(Role.OVERLAP, 25, FaultSettings.PAUSES),
     STATE_MACHINE_ERROR(Role.OVERLAP, 3, FaultSettings.STATE_MACHINE_ERRORS),
@@ -188,10 +196,26 @@ public final class Distribution {
       this.weight = weight;
       this.setting = setting;
     }
+
+    /** Returns whether this activity is that of a spare. */
+    public boolean isJoining() {
+      return this == JOIN || this == REPLACEMENT;
+    }
+
+    /** Returns the part that starts this activity again, without a catch-up before it. */
+    public RacePart getRepetition() {
+      return this == INSTALL || this == JOIN ? NEW_INSTALL : this;
+    }
   }
 
   /** A run sometimes multiplies a part's weight by this, so that the part also meets itself. */
   public static final int FAVORED_PART_FACTOR = 5;
+
+  /** A history draws one of these as the share of its rounds that reach a quorum. */
+  public static final List<Integer> HISTORY_COMMIT_PERCENTS = List.of(15, 35);
+
+  /** It draws one of these for each feature, such as snapshots, as the share of rounds with it. */
+  public static final List<Integer> HISTORY_FEATURE_PERCENTS = List.of(0, 15, 50);
 
   /** The share of large snapshots that exceed 32-bit offsets. Each takes seconds of CPU time. */
   public static final int HUGE_SNAPSHOT_PERCENT = 2;

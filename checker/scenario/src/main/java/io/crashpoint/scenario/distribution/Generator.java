@@ -16,13 +16,17 @@ public enum Generator {
   /** One race, which gives a short finding. */
   SINGLE_RACE(0, FaultSettings.RANDOM_STEPS, 1, 1),
   /** Only races. */
-  RACES(36, FaultSettings.RANDOM_STEPS, 3, 5),
+  RACES(24, FaultSettings.RANDOM_STEPS, 3, 5),
   /** Several rare features, each drawn independently. */
-  MIXED(40, FaultSettings.RANDOM_STEPS, 0, 2),
+  MIXED(36, FaultSettings.RANDOM_STEPS, 0, 2),
   /** One large size. It has its own generator, because it multiplies the cost of other steps. */
-  LARGE_SIZE(13, TrafficSettings.LARGE_SIZE_PERCENT, 1, 1),
+  LARGE_SIZE(12, TrafficSettings.LARGE_SIZE_PERCENT, 1, 1),
   /** Faults that are repeated to show leaks. */
-  CYCLE(11, FaultSettings.CYCLE_PERCENT, 0, 0);
+  CYCLE(10, FaultSettings.CYCLE_PERCENT, 0, 0),
+  /** Races that disturb one node again before it has finished with the last disturbance. */
+  REPEATED_RACES(12, FaultSettings.RANDOM_STEPS, 1, 2),
+  /** Successive leaders that reach few followers, so that logs diverge. */
+  HISTORIES(16, FaultSettings.RANDOM_STEPS, 2, 4);
 
   /** The {@link #weight} of each generator, by ordinal. */
   public static final List<Integer> DEFAULT_WEIGHTS =

@@ -127,10 +127,7 @@ final class LateMessageGenerator {
 
   /** Waits for {@code count} messages and as many syncs. */
   private void addLatencyWait(long count) {
-    Duration latency =
-        settings
-            .getValue(EnvironmentSettings.NETWORK_DELAY)
-            .plus(settings.getValue(EnvironmentSettings.DISK_LATENCY));
-    steps.addStep(new Step.Wait(latency.multipliedBy(count)));
+
+    steps.addStep(new Step.Wait(steps.getLatency().multipliedBy(count)));
   }
 }

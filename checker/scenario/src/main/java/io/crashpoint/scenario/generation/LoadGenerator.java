@@ -6,6 +6,7 @@ import static io.crashpoint.scenario.distribution.Distribution.Chance.USUALLY;
 import static io.crashpoint.scenario.setting.Nodes.ALL;
 import static io.crashpoint.scenario.setting.Nodes.LEADER;
 
+import io.crashpoint.scenario.distribution.SizePlan;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.FaultSettings;
 import io.crashpoint.scenario.setting.Nodes;

@@ -8,6 +8,7 @@ import io.crashpoint.scenario.config.LibrarySettings;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.distribution.SizeDistribution;
+import io.crashpoint.scenario.distribution.SizePlan;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.FaultSettings;

@@ -26,7 +26,9 @@ public enum Trigger {
   INSTALL_START,
   INSTALL_END,
   /** A message, or a write to a socket, leaves the node or another one for it. */
-  MESSAGE;
+  MESSAGE,
+  /** The node refuses entries, so its leader is about to send earlier ones or a snapshot. */
+  REJECTION;
 
   public boolean matchesEvent(Event event) {
     return switch (this) {
@@ -52,6 +54,10 @@ public enum Trigger {
       case CHUNK ->
           event instanceof Event.MessageReceived received
               && received.message().kind() == Message.Kind.SNAPSHOT_CHUNK;
+      case REJECTION ->
+          event instanceof Event.MessageSent sent
+              && sent.message().kind() == Message.Kind.APPEND_RESPONSE
+              && !sent.message().success();
       case INSTALL_START -> event instanceof Event.InstallStarted;
       case INSTALL_END -> event instanceof Event.InstallFinished;
     };

@@ -11,6 +11,7 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultSettings;
 import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
@@ -20,6 +21,7 @@ import io.crashpoint.target.Target;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,53 @@ class FocusedRunTest {
         .anyMatch(
             step ->
                 step instanceof Step.SettleMajority settle && settle.without().countNamed() == 2);
+  }
+
+  @Test
+  void repeatedRacesInterruptSeveralInstallsBeforeOneCatchUp() {
+    assertThat(listActions(Generator.REPEATED_RACES))
+        .anyMatch(
+            text ->
+                text.matches(
+                    ".*(chunk(?:(?!catch_up|settle).)*?crash(?:(?!catch_up|settle).)*?){4}.*"));
+  }
+
+  @Test
+  void repeatedRacesCrashANodeBeforeTheFirstLeader() {
+    assertThat(listActions(Generator.REPEATED_RACES))
+        .anyMatch(text -> text.matches("[a-z-]+ crash heal elect .*"));
+  }
+
+  @Test
+  void racesSendRequestsThroughoutAHandover() {
+    assertThat(listActions(Generator.RACES))
+        .anyMatch(text -> text.contains("transfer" + " burst wait".repeat(8)));
+  }
+
+  @Test
+  void racesRelyOnANewVoterThatWasCutOff() {
+    assertThat(listActions(Generator.RACES))
+        .anyMatch(
+            text -> text.contains("change_voters rejection block commit isolate settle_majority"));
+  }
+
+  /** Returns the actions of each scenario as words, with the event in place of a wait for it. */
+  private static Stream<String> listActions(Generator generator) {
+    ScenarioFactory factory = createFactory("seed: 1", TARGET);
+    return IntStream.range(0, 2_000)
+        .mapToObj(
+            seed ->
+                factory.createScenario(
+                    Schedule.createFresh(0, seed, new Generation(generator, false, 0))))
+        .map(
+            scenario ->
+                scenario.steps().stream()
+                    .map(
+                        step ->
+                            step instanceof Step.WaitFor wait
+                                ? ValueType.formatName(wait.event())
+                                : Action.findAction(step).getKey())
+                    .collect(Collectors.joining(" ")));
   }
 
   private static boolean hasAdjacentSteps(

@@ -1,6 +1,5 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.distribution;
 
-import io.crashpoint.scenario.distribution.Distribution;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
@@ -12,11 +11,11 @@ import java.util.Set;
  * extreme. A fault that is always present hides the bugs that need its absence, such as a long
  * uptime or an undisturbed transfer. A setting that the profile gives keeps its own choices.
  */
-final class Swarm {
+public final class Swarm {
   private Swarm() {}
 
   /** Returns {@code drawn} with each setting in {@code free} off, extreme or unchanged. */
-  static Settings drawSettings(Settings drawn, Set<Setting<?>> free, long seed) {
+  public static Settings drawSettings(Settings drawn, Set<Setting<?>> free, long seed) {
     RandomStream random = new RandomStream(seed, "swarm", 0);
     int offPercent = random.drawElement(Distribution.SWARM_OFF_PERCENTS);
     int extremePercent = random.drawElement(Distribution.SWARM_EXTREME_PERCENTS);

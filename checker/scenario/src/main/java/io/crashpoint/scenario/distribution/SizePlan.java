@@ -1,4 +1,4 @@
-package io.crashpoint.scenario.generation;
+package io.crashpoint.scenario.distribution;
 
 import io.crashpoint.scenario.setting.Settings;
 import java.util.SortedMap;
@@ -15,7 +15,7 @@ import java.util.SortedMap;
  * @param shortened whether the size is so large that the run has few other steps
  * @param singleSnapshot whether snapshots are so large that the run takes only one
  */
-record SizePlan(
+public record SizePlan(
     Settings settings,
     SortedMap<String, String> library,
     long commandBytes,
