@@ -26,7 +26,11 @@ import java.util.function.LongPredicate;
  */
 final class ClientServiceCheck {
   private static final int QUORUM_ATTEMPT_COUNT = 10;
-  private static final int CONCURRENT_CALL_COUNT = 4;
+  private static final int MIN_CONCURRENT_CALL_COUNT = 4;
+
+  /** A server batches concurrent reads, which makes each cheaper. */
+  private static final int MAX_CONCURRENT_CALL_COUNT = 16;
+
   private static final String NO_SERVICE = "the cluster served no client";
 
   private final RunContext context;
@@ -208,6 +212,7 @@ final class ClientServiceCheck {
     private final Deque<Integer> waitingIndexes = new ArrayDeque<>();
     private int remainingCount;
     private int activeCount;
+    private int maxActiveCount = MIN_CONCURRENT_CALL_COUNT;
     private int nodeId;
     private boolean ended;
 
@@ -222,7 +227,7 @@ final class ClientServiceCheck {
     }
 
     void startCalls() {
-      while (!ended && activeCount < CONCURRENT_CALL_COUNT && !waitingIndexes.isEmpty()) {
+      while (!ended && activeCount < maxActiveCount && !waitingIndexes.isEmpty()) {
         int index = waitingIndexes.remove();
         if (!succeeded[index]) {
           new Attempt(index).startCall();
@@ -258,6 +263,10 @@ final class ClientServiceCheck {
           active = false;
           activeCount--;
           waitingIndexes.add(index);
+          maxActiveCount =
+              success
+                  ? Math.min(maxActiveCount + 1, MAX_CONCURRENT_CALL_COUNT)
+                  : MIN_CONCURRENT_CALL_COUNT;
           if (!success && nodeId == node.getId()) {
             nodeId = (nodeId + 1) % cluster.getNodes().size();
           }
