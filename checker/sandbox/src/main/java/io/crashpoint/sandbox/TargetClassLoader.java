@@ -65,6 +65,7 @@ final class TargetClassLoader extends URLClassLoader
   private @Nullable ClassRewriter rewriter;
 
   private final Map<String, Optional<byte[]>> resourcesByName = new ConcurrentHashMap<>();
+  private final Map<String, List<URL>> urlsByName = new ConcurrentHashMap<>();
   private final Map<Class<?>, Object> registrations = new ConcurrentHashMap<>();
   private @Nullable List<Long> constants;
   private final LibraryCoverage coverage;
@@ -221,11 +222,21 @@ final class TargetClassLoader extends URLClassLoader
 
   @Override
   public Enumeration<URL> findResources(String name) throws IOException {
+    // Each start of a node may look up the same services.
+    List<URL> urls = urlsByName.get(name);
+    if (urls == null) {
+      urls = searchResources(name);
+      urlsByName.put(name, urls);
+    }
+    return Collections.enumeration(urls);
+  }
+
+  private List<URL> searchResources(String name) throws IOException {
     List<URL> resources = Collections.list(super.findResources(name));
     // The adapter's Target precedes one that a library jar declares.
     resources.sort(Comparator.comparing(url -> !adapterServiceUrls.contains(url.toString())));
     Optional.ofNullable(findDefaultResource(name)).ifPresent(resources::add);
-    return Collections.enumeration(resources);
+    return resources;
   }
 
   /** No default is in a subdirectory, and a failed lookup opens every jar of the checker. */

@@ -37,7 +37,11 @@ final class OptionCatalog {
 
   /** Returns the key that an option's name, its accessors and its name in a string all have. */
   static String toKey(String name) {
-    return name.replaceFirst("^[gs]et(?=[A-Z])", "").replace("_", "").toLowerCase(Locale.ROOT);
+    boolean isAccessor =
+        (name.startsWith("get") || name.startsWith("set"))
+            && name.length() > 3
+            && Character.isUpperCase(name.charAt(3));
+    return name.substring(isAccessor ? 3 : 0).replace("_", "").toLowerCase(Locale.ROOT);
   }
 
   /** Returns a Boolean, a Long, a Double, or else a String. */

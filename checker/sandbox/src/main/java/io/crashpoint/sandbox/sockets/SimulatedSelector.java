@@ -10,6 +10,7 @@ import java.nio.channels.Selector;
 import java.nio.channels.spi.AbstractSelectableChannel;
 import java.nio.channels.spi.AbstractSelector;
 import java.nio.channels.spi.SelectorProvider;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,7 +126,13 @@ final class SimulatedSelector extends AbstractSelector {
     }
     wakeupPending = false;
     removeCancelledKeys();
-    return keys.stream().filter(key -> key.pollOperations() != 0).toList();
+    List<SimulatedKey> readyKeys = new ArrayList<>();
+    for (SimulatedKey key : keys) {
+      if (key.pollOperations() != 0) {
+        readyKeys.add(key);
+      }
+    }
+    return readyKeys;
   }
 
   private boolean isAnyKeyReady() {
