@@ -1,11 +1,14 @@
 package io.crashpoint.explorer;
 
+import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.ReadSet;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.simulator.application.WorkloadObligation;
+import io.crashpoint.simulator.node.WorkloadTrace;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;
@@ -13,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The recoveries of a sweep's earlier runs, by the content of their disks. Each task has its own,
@@ -33,17 +37,28 @@ public final class SharedRecoveries {
     }
   }
 
-  /** A recovery, which each crash judges by its own promises. */
-  public interface Recovery {
+  /**
+   * A recovery, which each crash judges by its own promises.
+   *
+   * @param outcome null if the recovery failed
+   * @param modificationTimes those that it read
+   */
+  public record Recovery(
+      @Nullable Outcome outcome, WorkloadTrace workload, ReadSet modificationTimes) {
     /** Returns empty if the recovery failed, or if it breaks {@code obligation}. */
-    Optional<Outcome> findOutcome(WorkloadObligation obligation);
+    public Optional<Outcome> findOutcome(WorkloadObligation obligation) {
+      return Optional.ofNullable(outcome)
+          .filter(unused -> workload.findProblem(obligation) == null);
+    }
   }
 
-  private record Key(
+  /** A disk, with the node and the settings that recover it. */
+  public record Key(
       LoadedTarget target,
       long seed,
       List<?> settingValues,
       Map<String, String> library,
+      List<ExpectedReplica> replicas,
       int node,
       FaultKind kind,
       boolean damaged,
@@ -52,22 +67,28 @@ public final class SharedRecoveries {
   /** The thread of an abandoned run may still use it. */
   private final Map<Key, Recovery> recoveriesByKey = new ConcurrentHashMap<>();
 
-  /** Returns an earlier recovery of an equal disk, or else calls {@code recoverer}. */
-  public Recovery findRecovery(
-      NodeSetup setup, int node, FaultKind kind, DiskImage image, Supplier<Recovery> recoverer) {
-    if (!isSmall(image)) {
-      return recoverer.get();
-    }
-    Key key =
-        new Key(
+  /** Returns null if {@code image} is too large to share its recovery. */
+  public static @Nullable Key createKey(
+      NodeSetup setup, int node, FaultKind kind, DiskImage image) {
+    return isSmall(image)
+        ? new Key(
             setup.target(),
             setup.scenario().seed(),
             Settings.listSettings().stream().map(setup.scenario().settings()::getValue).toList(),
             setup.scenario().library(),
+            setup.replicas(),
             node,
             kind,
             image.isDamaged(),
-            image.hashContent());
+            image.hashContent())
+        : null;
+  }
+
+  /** Returns an earlier recovery with an equal {@code key}, or else calls {@code recoverer}. */
+  public Recovery findRecovery(@Nullable Key key, Supplier<Recovery> recoverer) {
+    if (key == null) {
+      return recoverer.get();
+    }
     Recovery recovery = recoveriesByKey.get(key);
     if (recovery == null) {
       recovery = recoverer.get();

@@ -1,5 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
+import io.crashpoint.explorer.RecoveryCache;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.probe.ProbedCrash;
@@ -34,13 +35,14 @@ public interface SearchStrategy {
       RunTask task,
       Scenario scenario,
       SearchState state,
+      RecoveryCache cache,
       Consumer<ProbedCrash> probeListener) {
     return switch (config.getStrategy()) {
       case RECOVERED_STATE ->
           new RecoveredStateStrategy(target, config, task, scenario, state, probeListener);
       case EXHAUSTIVE ->
           new ExhaustiveStrategy(
-              config, task, scenario, state.getSharedRecoveries(), probeListener);
+              config, task, scenario, state.getSharedRecoveries(), cache, probeListener);
       case RANDOM -> RANDOM;
     };
   }

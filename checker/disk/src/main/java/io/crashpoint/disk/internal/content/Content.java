@@ -22,6 +22,7 @@ public final class Content {
   private final @Nullable Extent newest;
   private final long size;
   private long hash;
+  private long bytesHash;
 
   private Content(@Nullable Extent tree, @Nullable Extent newest, long size) {
     this.tree = tree;
@@ -120,9 +121,12 @@ public final class Content {
 
   /** Unlike {@link #getHash}, it reads the bulk pages. The content must fit into an array. */
   public long hashBytes() {
-    byte[] bytes = new byte[Math.toIntExact(size)];
-    readBytes(0, bytes.length, ByteBuffer.wrap(bytes));
-    return Hashes.hashBytes(bytes, 0, bytes.length);
+    if (bytesHash == 0) {
+      byte[] bytes = new byte[Math.toIntExact(size)];
+      readBytes(0, bytes.length, ByteBuffer.wrap(bytes));
+      bytesHash = Hashes.hashBytes(bytes, 0, bytes.length);
+    }
+    return bytesHash;
   }
 
   /** Returns a hash of the bytes in the range, in logarithmic time. */
