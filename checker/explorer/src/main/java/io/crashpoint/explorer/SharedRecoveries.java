@@ -1,6 +1,5 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.ReadSet;
@@ -9,6 +8,7 @@ import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.node.WorkloadTrace;
+import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Isolates static initializers from the run that happens to trigger them: they spend none of its
@@ -9,12 +8,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class StaticInitializers {
   /** Counts initializers on all threads, so that the usual answer needs no thread-local lookup. */
-  private static final AtomicInteger RUNNING_COUNT = new AtomicInteger();
+  private static int runningCount;
 
   private StaticInitializers() {}
 
   public static void enterInitializer(String className) {
-    RUNNING_COUNT.incrementAndGet();
+    addToRunningCount(1);
     Sandbox sandbox = Sandbox.getCurrent();
     RunState state = new RunState(className.hashCode());
     state.hashSalt = sandbox.getRunState().hashSalt;
@@ -26,13 +25,17 @@ public final class StaticInitializers {
   public static void exitInitializer() {
     Sandbox sandbox = Sandbox.getCurrent();
     sandbox.restoreRunState(Objects.requireNonNull(sandbox.getRunState().suspendedState));
-    RUNNING_COUNT.decrementAndGet();
+    addToRunningCount(-1);
+  }
+
+  private static synchronized void addToRunningCount(int difference) {
+    runningCount += difference;
   }
 
   /** Returns whether the calling thread is in a static initializer of a target. */
   public static boolean isRunning() {
-    // A plain read suffices: a thread always sees its own increment.
-    return RUNNING_COUNT.getPlain() != 0
-        && Sandbox.getCurrent().getRunState().isStaticInitializer();
+    // A plain read suffices: a thread always sees its own increment. Every constructor of a
+    // target gets here, so the compilers would inline an atomic variable's handle into each.
+    return runningCount != 0 && Sandbox.getCurrent().getRunState().isStaticInitializer();
   }
 }
