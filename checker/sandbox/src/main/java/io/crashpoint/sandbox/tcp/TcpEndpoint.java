@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.tcp;
 
 import io.crashpoint.sandbox.tcp.SendQueue.Kind;
 import io.crashpoint.sandbox.tcp.SendQueue.Segment;
+import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -102,6 +103,10 @@ public final class TcpEndpoint extends TcpSocket {
       return finReceived || aborted ? -1 : 0;
     }
     int byteCount = received.moveBytes(destination);
+    ThreadScheduler scheduler = ThreadScheduler.findCurrent();
+    if (scheduler != null) {
+      scheduler.countInput(byteCount);
+    }
     if (observer != null) {
       byte[] bytes = new byte[byteCount];
       destination.get(destination.position() - byteCount, bytes);

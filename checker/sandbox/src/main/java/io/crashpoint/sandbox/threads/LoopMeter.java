@@ -4,6 +4,7 @@ import io.crashpoint.sandbox.loops.LoopTrial;
 import io.crashpoint.sandbox.loops.SlowLoops;
 import io.crashpoint.sandbox.runtime.NodeProcess;
 import io.crashpoint.sandbox.runtime.Sandbox;
+import io.crashpoint.sandbox.runtime.ThreadMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ final class LoopMeter {
    */
   private static final long MAX_DOUBTFUL_POINT_COUNT = 2_000_000;
 
+  /** Enough for a few reads of the clock in the handling of each small message. */
+  private static final long COST_PER_INPUT_BYTE = 32;
+
+  private final ThreadScheduler scheduler;
   private final boolean isThread;
   private @Nullable LoopTrial trial;
   private long sliceCost;
@@ -52,15 +57,18 @@ final class LoopMeter {
   private long computationEndCost;
   private long suspendedMicros;
   private long pointCount;
+  private long startInputByteCount;
 
   /**
    * Whether the thread has done, in this slice, anything that can observe another thread or time.
    */
   private boolean hasPolled;
 
-  /** {@code isThread} is false for tasks, which are suspended only to wait for a preempted one. */
-  LoopMeter(boolean isThread) {
-    this.isThread = isThread;
+  LoopMeter(ThreadScheduler scheduler) {
+    this.scheduler = scheduler;
+    startInputByteCount = scheduler.inputByteCount;
+    // A task is suspended only to wait for a preempted one.
+    isThread = scheduler.mode == ThreadMode.SIMULATED;
   }
 
   /**
@@ -116,7 +124,17 @@ final class LoopMeter {
         hasPolled
             && (suspendedMicros > LASTING_WAIT_MICROS || getDoubtfulLimit() == 0)
             && (trial == null || trial.getStatus() != LoopTrial.Status.RUNNING);
-    return sliceCost > (isWaiting ? COST_PER_WAITING_SLICE : COST_PER_SLICE) && !mayContinue();
+    return sliceCost > (isWaiting ? COST_PER_WAITING_SLICE : COST_PER_SLICE)
+        && !mayContinue()
+        && !mayBeHandlingInput();
+  }
+
+  /**
+   * A worker that takes requests from a queue looks like a loop that polls, and may record no
+   * event. If it were slowed below their rate, it would never block again.
+   */
+  private boolean mayBeHandlingInput() {
+    return totalCost < (scheduler.inputByteCount - startInputByteCount) * COST_PER_INPUT_BYTE;
   }
 
   /**
@@ -175,6 +193,7 @@ final class LoopMeter {
     hasPolled = false;
     suspendedMicros = 0;
     pointCount = 0;
+    startInputByteCount = scheduler.inputByteCount;
   }
 
   /** A busy loop ends at most an eighth of its duration late, and costs few slices. */

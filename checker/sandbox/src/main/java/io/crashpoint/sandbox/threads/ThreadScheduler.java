@@ -48,6 +48,7 @@ public final class ThreadScheduler implements NodeProcess {
   private final Runnable dispatchAction = this::dispatchOnSchedule;
   private @Nullable ScheduledThread current;
   private @Nullable PreemptionPolicy preemptionPolicy;
+  long inputByteCount;
   private int threadCount;
   private int sliceCount;
   private long pauseEndMicros;
@@ -433,6 +434,12 @@ public final class ThreadScheduler implements NodeProcess {
   public void chargePoll() {
     notePoll();
     chargeLoop(1, POLL_COST, false);
+  }
+
+  /** Counts bytes that a thread has read from a socket, for which any thread may have work. */
+  public void countInput(int byteCount) {
+    inputByteCount += byteCount;
+    getCurrentThread().handoffs.resetChain();
   }
 
   public void notePoll() {

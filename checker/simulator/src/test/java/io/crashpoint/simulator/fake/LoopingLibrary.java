@@ -2,18 +2,27 @@ package io.crashpoint.simulator.fake;
 
 import java.io.IOException;
 import java.lang.ref.SoftReference;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.PrimitiveIterator;
 import java.util.WeakHashMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -234,6 +243,35 @@ public final class LoopingLibrary {
     CountDownLatch finished = new CountDownLatch(1);
     startWorker(new AtomicLong(150_000), finished);
     finished.await();
+  }
+
+  /** Fails if a worker that reads the clock for each queued request is taken for a busy loop. */
+  public static void drainRequestBacklog(Path directory) throws Exception {
+    int requestCount = 20_000;
+    BlockingQueue<byte[]> requests = new LinkedBlockingQueue<>();
+    CountDownLatch handled = new CountDownLatch(requestCount);
+    Callable<Void> worker =
+        () -> {
+          while (true) {
+            requests.take();
+            System.nanoTime();
+            handled.countDown();
+          }
+        };
+    new Thread(new FutureTask<>(worker)).start();
+    List<byte[]> backlog = new ArrayList<>();
+    try (ServerSocket server = new ServerSocket(7000);
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), 7000);
+        Socket accepted = server.accept()) {
+      while (backlog.size() < requestCount) {
+        client.getOutputStream().write(new byte[40]);
+        backlog.add(accepted.getInputStream().readNBytes(40));
+      }
+    }
+    requests.addAll(backlog);
+    if (!handled.await(10, TimeUnit.MILLISECONDS)) {
+      throw new IllegalStateException(handled.getCount() + " requests are still queued");
+    }
   }
 
   /** Each worker starts its successor. */

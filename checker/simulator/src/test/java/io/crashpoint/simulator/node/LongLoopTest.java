@@ -99,6 +99,13 @@ class LongLoopTest {
   }
 
   @Test
+  void workerKeepsUpWithTheRequestsThatItsNodeHasRead() {
+    RunOutcome outcome = runProgram("simulated\nsockets=simulated", "drainRequestBacklog", "");
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void scriptedStepOutlastsALoopThatEnds() {
     RunOutcome outcome =
         runScript("simulated", "advanceInSynchronizingCallee", "steps: [{write: 5}]");
