@@ -13,6 +13,7 @@ import io.crashpoint.explorer.plan.TaskPlanner;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunStarts;
+import io.crashpoint.triage.finding.TraitCounts;
 import io.crashpoint.triage.finding.RunFinding;
 import java.util.ArrayDeque;
 import java.util.concurrent.ExecutorService;
@@ -80,13 +81,21 @@ public final class SearchTaskRunner {
   private final CampaignConfig config;
   private final RunFunction runFunction;
   private final Function<Schedule, String> seedFormatter;
+  private final Function<Schedule, TraitCounts> traitsOfSchedule;
 
   public SearchTaskRunner(CampaignConfig config, RunExecutor executor) {
-    this(config, executor::executeRun, executor.getScenarioFactory()::formatSeed);
+    this(config, executor::executeRun, executor.getScenarioFactory()::formatSeed,
+ schedule -> TraitCounts.describeScenario(executor.getScenarioFactory().createScenario(schedule)));
   }
 
   public SearchTaskRunner(
       CampaignConfig config, RunFunction runFunction, Function<Schedule, String> seedFormatter) {
+    this(config, runFunction, seedFormatter, schedule -> TraitCounts.NO_RUNS);
+  }
+
+  private SearchTaskRunner(
+      CampaignConfig config, RunFunction runFunction, Function<Schedule, String> seedFormatter, Function<Schedule, TraitCounts> traitsOfSchedule) {
+    this.traitsOfSchedule = traitsOfSchedule;
     this.config = config;
     this.runFunction = runFunction;
     this.seedFormatter = seedFormatter;
@@ -104,7 +113,7 @@ public final class SearchTaskRunner {
   }
 
   public SearchSummary runTask(SearchTask task, Host host) {
-    TaskPlanner planner = new TaskPlanner(config, task);
+    TaskPlanner planner = new TaskPlanner(config, task, traitsOfSchedule);
     ReplaceableThread simulationThread = new ReplaceableThread();
     try {
       SearchSummary.End end = SearchSummary.End.COMPLETED;

@@ -156,9 +156,13 @@ final class ProfileQueue {
     return new PlannedRun(createSchedule(Generator.PLAIN).withEnlargement(), 0);
   }
 
+  /** Its 49 bits are 7 bytes of a printed seed. */
+  static long drawSeed(RandomStream random) {
+    return random.nextLong() >>> 15;
+  }
+
   private Schedule createSchedule(Generator generator) {
-    // 49 bits are 7 bytes of a printed seed.
-    long seed = random.nextLong() >>> 15;
+    long seed = drawSeed(random);
     boolean swarm =
         config.profiles().get(profileIndex).isGenerated()
             && random.drawPercent(config.getLong(Option.SWARM_PERCENT));

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param profiles the names of the profiles that it affects
  * @param symptomIds the ways in which its runs broke a rule
  * @param masks those of all its runs
+ * @param traits those of the first runs after it became frequent, if it has no mask
  */
 public record FindingGroup(
     List<RunFinding> examples,
@@ -24,7 +25,8 @@ public record FindingGroup(
     long runCount,
     SortedSet<String> profiles,
     SortedSet<String> symptomIds,
-    SortedSet<Mask> masks) {
+    SortedSet<Mask> masks,
+    TraitCounts traits) {
 
   private static final int MAX_EXAMPLE_COUNT = 8;
 
@@ -36,7 +38,8 @@ public record FindingGroup(
         1,
         new TreeSet<>(List.of(profile)),
         new TreeSet<>(List.of(finding.symptomId())),
-        new TreeSet<>(finding.masks()));
+        new TreeSet<>(finding.masks()),
+        TraitCounts.NO_RUNS);
   }
 
   public RunFinding example() {
@@ -57,13 +60,17 @@ public record FindingGroup(
 
   /** Returns only the counts, which are of use to {@link #mergeGroup} alone. */
   public FindingGroup withoutExamples() {
-    return new FindingGroup(List.of(), firstRunId, runCount, profiles, symptomIds, masks);
+    return new FindingGroup(List.of(), firstRunId, runCount, profiles, symptomIds, masks, traits);
+  }
+
+  public FindingGroup withTraits(TraitCounts otherTraits) {
+    return new FindingGroup(examples, firstRunId, runCount, profiles, symptomIds, masks, otherTraits);
   }
 
   /** Returns this group with a further example, which counts as no run. */
   public FindingGroup withExample(RunFinding example) {
     return mergeGroup(
-        new FindingGroup(List.of(example), firstRunId, 0, profiles, symptomIds, masks));
+        new FindingGroup(List.of(example), firstRunId, 0, profiles, symptomIds, masks, TraitCounts.NO_RUNS));
   }
 
   /** Returns the runs of both groups. The order of merges does not change the result. */
@@ -79,7 +86,8 @@ public record FindingGroup(
         runCount + other.runCount,
         createUnion(profiles, other.profiles),
         createUnion(symptomIds, other.symptomIds),
-        createUnion(masks, other.masks));
+        createUnion(masks, other.masks),
+        traits.addCounts(other.traits));
   }
 
   private static <T> SortedSet<T> createUnion(Set<T> first, Set<T> second) {

@@ -13,7 +13,6 @@ import java.util.stream.Stream;
  * would hide all that follows it.
  */
 public record FrequentFindings(List<Mask> masks) {
-  private static final int MIN_RUN_COUNT = 2;
   private static final int MIN_RUN_PERCENT = 2;
 
   /** So many runs get no mask, so that a second bug behind one is still found. */
@@ -25,9 +24,7 @@ public record FrequentFindings(List<Mask> masks) {
   public static FrequentFindings selectFindings(Collection<FindingGroup> groups, long runCount) {
     return new FrequentFindings(
         groups.stream()
-            .filter(
-                group ->
-                    group.runCount() >= Math.max(MIN_RUN_COUNT, runCount * MIN_RUN_PERCENT / 100))
+            .filter(group -> group.runCount() >= runCount * MIN_RUN_PERCENT / 100)
             .flatMap(group -> group.masks().stream())
             .distinct()
             .sorted()
