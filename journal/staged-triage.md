@@ -33,6 +33,19 @@ campaign refines only at its end: how many summaries one merge takes depends on 
 
 A small library keeps one stage. Its instrumented copy loads in a fraction of a second.
 
+## Suspects from stacks
+
+Comparing runs needs an instrumented copy of the library, which took 6 to 8 of the 22 s of a first finding. Trials have already located a storage
+cause, so both rankings were compared on 21 crash windows, false claims and mishandled errors. The labels are a model's.
+
+| Cause | Stacks are better | About equal | Spectra are better |
+|---|---|---|---|
+| A mishandled error | 5 | 6 | 0 |
+| A crash window or false claim | 5 | 2 | 3 |
+
+Spectra often name whatever ran just before, such as a leadership check. So a large library's storage causes now take their stacks in both stages,
+unless a baseline names changed methods. Stacks lose where the storage call lies below several helper methods.
+
 ## The confirming JVM
 
 Seven findings of Ratis took 12.1 s in one child JVM. The first took 3.8 s, and each further small one 1.0.

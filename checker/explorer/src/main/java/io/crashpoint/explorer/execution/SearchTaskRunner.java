@@ -13,8 +13,8 @@ import io.crashpoint.explorer.plan.TaskPlanner;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunStarts;
-import io.crashpoint.triage.finding.TraitCounts;
 import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.triage.finding.TraitCounts;
 import java.util.ArrayDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -84,8 +84,12 @@ public final class SearchTaskRunner {
   private final Function<Schedule, TraitCounts> traitsOfSchedule;
 
   public SearchTaskRunner(CampaignConfig config, RunExecutor executor) {
-    this(config, executor::executeRun, executor.getScenarioFactory()::formatSeed,
- schedule -> TraitCounts.describeScenario(executor.getScenarioFactory().createScenario(schedule)));
+    this(
+        config,
+        executor::executeRun,
+        executor.getScenarioFactory()::formatSeed,
+        schedule ->
+            TraitCounts.describeScenario(executor.getScenarioFactory().createScenario(schedule)));
   }
 
   public SearchTaskRunner(
@@ -94,7 +98,10 @@ public final class SearchTaskRunner {
   }
 
   private SearchTaskRunner(
-      CampaignConfig config, RunFunction runFunction, Function<Schedule, String> seedFormatter, Function<Schedule, TraitCounts> traitsOfSchedule) {
+      CampaignConfig config,
+      RunFunction runFunction,
+      Function<Schedule, String> seedFormatter,
+      Function<Schedule, TraitCounts> traitsOfSchedule) {
     this.traitsOfSchedule = traitsOfSchedule;
     this.config = config;
     this.runFunction = runFunction;

@@ -3,8 +3,8 @@ package io.crashpoint.explorer.plan;
 import io.crashpoint.explorer.SearchState;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.RandomStream;
-import io.crashpoint.triage.finding.TraitCounts;
 import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.TraitCounts;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -15,8 +15,8 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * Steers fresh runs away from a frequent finding that no mask avoids. If one trait makes it
- * much more likely, most seeds with that trait are drawn again (journal/known-bugs.md).
+ * Steers fresh runs away from a frequent finding that no mask avoids. If one trait makes it much
+ * more likely, most seeds with that trait are drawn again (journal/known-bugs.md).
  */
 final class TraitAvoidance {
   /** The scenarios of a profile that estimate how common each trait is. */
@@ -58,7 +58,11 @@ final class TraitAvoidance {
 
   /** Returns the {@code group} of one run, with its traits if its finding is frequent already. */
   FindingGroup addTraits(FindingGroup group, Schedule schedule) {
-    return streamFrequentGroups().anyMatch(frequent -> frequent.id().equals(group.id()) && frequent.traits().runCount() < MAX_COUNTED_RUN_COUNT)
+    return streamFrequentGroups()
+            .anyMatch(
+                frequent ->
+                    frequent.id().equals(group.id())
+                        && frequent.traits().runCount() < MAX_COUNTED_RUN_COUNT)
         ? group.withTraits(traitsOfSchedule.apply(schedule))
         : group;
   }
@@ -77,7 +81,10 @@ final class TraitAvoidance {
                 Schedule.createFresh(
                     fresh.profileIndex(), ProfileQueue.drawSeed(random), fresh.generation()))
         .limit(MAX_DRAW_COUNT)
-        .filter(drawn -> Collections.disjoint(traitsOfSchedule.apply(drawn).countsByTrait().keySet(), avoided))
+        .filter(
+            drawn ->
+                Collections.disjoint(
+                    traitsOfSchedule.apply(drawn).countsByTrait().keySet(), avoided))
         .findFirst()
         .orElse(fresh);
   }
@@ -114,7 +121,10 @@ final class TraitAvoidance {
     return samplesByProfile.computeIfAbsent(
         profileIndex,
         index ->
-            sampleOfProfile.apply(index).map(traitsOfSchedule).reduce(TraitCounts.NO_RUNS, TraitCounts::addCounts));
+            sampleOfProfile
+                .apply(index)
+                .map(traitsOfSchedule)
+                .reduce(TraitCounts.NO_RUNS, TraitCounts::addCounts));
   }
 
   /** The rates of {@code trait} in a finding's runs, and in all runs. */

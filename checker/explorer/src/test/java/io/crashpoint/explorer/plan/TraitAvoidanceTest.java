@@ -3,19 +3,19 @@ package io.crashpoint.explorer.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.explorer.SearchState;
-import io.crashpoint.scenario.seed.Schedule;
-import io.crashpoint.triage.finding.TraitCounts;
-import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.RunFinding;
-import io.crashpoint.target.ForwardingTarget;
-import io.crashpoint.target.NodeEnvironment;
-import io.crashpoint.target.TargetNode;
 import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.TargetNode;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.triage.finding.TraitCounts;
 import java.io.IOException;
 import java.util.List;
 import java.util.Random;
@@ -34,7 +34,8 @@ class TraitAvoidanceTest {
           state,
           TraitAvoidanceTest::drawTraits,
           profileIndex ->
-              LongStream.range(0, TraitAvoidance.SAMPLE_COUNT).mapToObj(seed -> createSchedule(-1 - seed)));
+              LongStream.range(0, TraitAvoidance.SAMPLE_COUNT)
+                  .mapToObj(seed -> createSchedule(-1 - seed)));
   private int steeredCount;
 
   private static Schedule createSchedule(long index) {
@@ -53,13 +54,15 @@ class TraitAvoidanceTest {
 
   /** Returns the share of runs that end at the finding. */
   private double runCampaign(Predicate<Schedule> isViolating) {
-    RunFinding finding = new RunFinding("id", "signature", "symptom", null, "seed", 0, 1, List.of());
+    RunFinding finding =
+        new RunFinding("id", "signature", "symptom", null, "seed", 0, 1, List.of());
     for (int runId = 0; runId < RUN_COUNT; runId++) {
       Schedule schedule = avoidance.steerSchedule(createSchedule(runId));
       steeredCount += schedule.equals(createSchedule(runId)) ? 0 : 1;
       state.countRun();
       if (isViolating.test(schedule)) {
-        state.addFindingGroup(avoidance.addTraits(FindingGroup.create(finding, runId, ""), schedule));
+        state.addFindingGroup(
+            avoidance.addTraits(FindingGroup.create(finding, runId, ""), schedule));
       }
     }
     return (double) state.listFindingGroups().get(0).runCount() / RUN_COUNT;
@@ -67,7 +70,8 @@ class TraitAvoidanceTest {
 
   @Test
   void findingThatNeedsATraitEndsFewerRunsButStillSome() {
-    assertThat(runCampaign(schedule -> drawTraits(schedule).getCount("60") > 0)).isBetween(0.1, 0.3);
+    assertThat(runCampaign(schedule -> drawTraits(schedule).getCount("60") > 0))
+        .isBetween(0.1, 0.3);
   }
 
   @Test

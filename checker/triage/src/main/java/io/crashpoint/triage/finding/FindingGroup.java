@@ -64,13 +64,15 @@ public record FindingGroup(
   }
 
   public FindingGroup withTraits(TraitCounts otherTraits) {
-    return new FindingGroup(examples, firstRunId, runCount, profiles, symptomIds, masks, otherTraits);
+    return new FindingGroup(
+        examples, firstRunId, runCount, profiles, symptomIds, masks, otherTraits);
   }
 
   /** Returns this group with a further example, which counts as no run. */
   public FindingGroup withExample(RunFinding example) {
     return mergeGroup(
-        new FindingGroup(List.of(example), firstRunId, 0, profiles, symptomIds, masks, TraitCounts.NO_RUNS));
+        new FindingGroup(
+            List.of(example), firstRunId, 0, profiles, symptomIds, masks, TraitCounts.NO_RUNS));
   }
 
   /** Returns the runs of both groups. The order of merges does not change the result. */

@@ -24,7 +24,8 @@ public record TraitCounts(long runCount, SortedMap<String, Long> countsByTrait) 
     Stream<String> settings =
         Settings.listSettings().stream()
             .map(setting -> setting.getKey() + "=" + scenario.settings().formatValue(setting));
-    Stream<String> library = scenario.library().entrySet().stream().map(entry -> "library." + entry);
+    Stream<String> library =
+        scenario.library().entrySet().stream().map(entry -> "library." + entry);
     Stream<String> actions = scenario.steps().stream().map(step -> Action.findAction(step).name());
     return countRun(Stream.concat(Stream.concat(settings, library), actions).toList());
   }

@@ -105,10 +105,10 @@ public final class SuspectRanker {
       List<Scenario> otherRuns,
       Set<String> changedMethods,
       BooleanSupplier overdue) {
-    if (finding.cause().isMissingSync()
+    if (finding.cause().isStorageCause()
         && changedMethods.isEmpty()
         && target.getLibraryCode().isLarge()) {
-      // The stack of the unsynced call would outweigh the spectra (journal/real-bugs.md).
+      // Trials have located the call, and spectra add little to that (journal/staged-triage.md).
       List<CodeLocation> frames = rankFrames(target.getLibraryCode(), finding.cause());
       if (!frames.isEmpty()) {
         return frames;

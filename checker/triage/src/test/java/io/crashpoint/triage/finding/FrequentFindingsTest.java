@@ -26,7 +26,8 @@ class FrequentFindingsTest {
 
     assertThat(FrequentFindings.selectFindings(groups, 1_000).masks()).containsExactly(LOG);
     assertThat(FrequentFindings.selectFindings(groups, 1_000_000).masks()).isEmpty();
-    assertThat(FrequentFindings.selectFindings(List.of(createGroup(LOG, 1)), 1).masks()).containsExactly(LOG);
+    assertThat(FrequentFindings.selectFindings(List.of(createGroup(LOG, 1)), 1).masks())
+        .containsExactly(LOG);
   }
 
   @Test
@@ -63,6 +64,12 @@ class FrequentFindingsTest {
 
   private static FindingGroup createGroup(Mask mask, long runCount) {
     return new FindingGroup(
-        List.of(), 0, runCount, new TreeSet<>(), new TreeSet<>(), new TreeSet<>(List.of(mask)), TraitCounts.NO_RUNS);
+        List.of(),
+        0,
+        runCount,
+        new TreeSet<>(),
+        new TreeSet<>(),
+        new TreeSet<>(List.of(mask)),
+        TraitCounts.NO_RUNS);
   }
 }
