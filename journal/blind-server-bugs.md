@@ -58,7 +58,7 @@ after a heal the old exchange probably ends before the node knows a leader again
 | 8 election timeouts | `value-never-written` in run 45 | Passed |
 
 That is one detection. The interval is unchanged, because it affects every wait of every target with sockets, and it was not
-tried for false alarms. The next step is to draw it for each run.
+tried for false alarms. It is now [drawn for each run](server-faults.md#backoff).
 
 The server now [discards connections](bugs/forwarder-reuses-half-open-connections.md) that are older than the peer connection, which
 would mask this bug after a long isolation. So both patches also remove that check. The blind score used the patch without that hunk, on the server before the check.

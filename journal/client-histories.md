@@ -70,6 +70,20 @@ A probe runs one node alone, and cannot tell what clients will miss. I considere
 treated as synced. Any such change shifts all later timing, so a stale read would often vanish too, and be blamed on a sync.
 The sub-case only says whether a power loss lay between the write and the read.
 
+So two bugs shared one signature. What clients observe afterwards is sound, and separates more. One replay goes on after the violation: it
+writes no more, skips to the last step, and makes the final reads.
+
+| Observation | Signature |
+|---|---|
+| All final reads find the old value | `write lost`, or `delete lost` |
+| Some do | `write missing in some final reads` |
+| The node that answered was cut off from a majority | `stale read in a minority` |
+| The final reads find the missing write | `stale read in a majority` |
+| A refused write is visible | The refusal's message, without numbers and node names |
+| A concurrent write has replaced the evidence | The sub-case alone |
+
+I rejected whether the answering node had itself acknowledged the write. With forwarding that is random, so it would only double the findings.
+
 ## The control
 
 `raft-server` needed these to run:

@@ -6,13 +6,10 @@ What each still needs, and where that starts in the code.
 
 [The claim level without indexes](client-histories.md) lacks these:
 
-- `Attributor` has no trial for `not-linearizable`, so its signature is the sub-case alone.
 - `java.net.http.HttpClient` is an escape. Its implementation differs between JDKs, so it needs a stand-in on simulated sockets.
-- A write through a socket's stream is no preemption point, since the call names only `OutputStream`. Client processes are not preempted.
-- No stream decoder restores the rules of `MESSAGES`. It would decode each direction at `TcpEndpoint.sendBytes`, and report a message as received when
-  `readBytes` passes its end. The decoder is adapter code, so it must not be preempted between two writes.
-- Ratis's real gRPC is still `examples/ratis-adapter/grpc.patch`. As a setting of `targets/ratis` it needs that decoder or a claim level for each run,
-  and the bundled target must stop shadowing gRPC's two Netty builders.
+- Client processes are not preempted.
+- [Decoded messages](stream-decoders.md) belong to the first group, and no step can drop or delay a single one. `ratis-grpc` does not declare `STEADY_STATE`.
+- Only monitors are watched for opposite orders (`Monitors.offerNestedSwitch`), not the locks of `java.util.concurrent`.
 
 ## Several groups
 

@@ -126,7 +126,11 @@ Each inconclusive run was probed twice at its recorded crashes: against the hist
 | 252 | Passes | Passes | Not reproduced |
 
 Deferring every refuted probe of that rule, as for `durable-entry-lost`, would meet the goal of 0.1%. It was rejected, because it would also pass
-run 4358. A probe should be deferred only if it passes against the history at its crash point, which a captured point does not keep yet.
+run 4358. A probe is now deferred only if it passes against the history through the index that was saved at its crash point.
+With that, seed 8 made 5,000 runs in 3,813 CPU seconds: 1,586 violated, in 66 findings, one was inconclusive (0.02%), and none had an error. That one
+exhausted the loop budget in `QuorumPeer.run`. No probe was refuted, but two were in 2,200 runs on older releases, and I did not find why. The schedules had
+changed too, so the gain is not that of the deferral alone.
+A campaign of 24 runs has one digest on a fleet with JDK 25 and in one process with JDK 17, after [a fix](bugs/listed-properties-depend-on-the-jvm.md).
 
 ## Fixed bugs of older releases
 
@@ -143,7 +147,7 @@ Each campaign had 100 to 200 seconds on three busy cores.
 | 2080 | 3.5.2-alpha | None | That release has no `getQuorumPeer` to override, and no `ZooKeeperAdmin` |
 
 Only storage bugs have masks, and all divergences share three signatures. So Z6, which every release has, will hide 4712 and 4925 in a report
-even when a run meets them.
+even when a run meets them. [Later work](server-faults.md) separated them.
 
 ## The deciding case
 

@@ -1,8 +1,8 @@
 # A probe on ZooKeeper is judged by history that was saved after its crash point
 
-- State: open
+- State: fixed
 - Found by: `check --target zookeeper --runs 5000 --seed 8`, in four runs
-- Test: none yet
+- Test: `ServerReadBackTest.tellsWhetherOnlyLaterHistoryMakesARecoveryWrong`, `ViolationReviewTest.refutedProbeIsDeferredOnlyIfItNeedsLaterHistory`
 
 ## Symptom
 
@@ -14,4 +14,4 @@ Where voters spread outside the log, a probe is compared with the model as it st
 
 ## Fix
 
-None yet. A captured crash point must keep the history of its instant. Ignoring every refuted probe was rejected, because one of them is probably a real bug.
+A captured crash point keeps its saved index. A refuted probe that is correct for the history through that index is deferred: its run passes, and the campaign stays incomplete until another run shows the symptom. Ignoring every refuted probe was rejected, because one of them is probably a real bug.

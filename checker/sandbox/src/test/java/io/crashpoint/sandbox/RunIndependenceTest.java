@@ -26,6 +26,20 @@ class RunIndependenceTest {
   @TempDir Path home;
 
   @Test
+  void listedPropertiesDoNotDependOnTheJvm() throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      List<?> before =
+          (List<?>) new FixtureNode(1).callMethod(target, "GlobalStateLibrary.listPropertyNames");
+      System.setProperty("sun.fixture", "set");
+
+      assertThat(new FixtureNode(1).callMethod(target, "GlobalStateLibrary.listPropertyNames"))
+          .isEqualTo(List.of(before.get(0), "set"));
+    } finally {
+      System.clearProperty("sun.fixture");
+    }
+  }
+
+  @Test
   void killedThreadsAndSharedInitializersAreNotObserved() throws Exception {
     FixtureNode node = new FixtureNode(1);
     node.getScheduler()

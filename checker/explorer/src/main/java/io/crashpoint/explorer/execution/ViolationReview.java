@@ -32,6 +32,7 @@ final class ViolationReview {
   private Schedule schedule;
   private RunOutcome outcome;
   private boolean refuted;
+  private String refutedSymptomId = "";
 
   /** {@code schedule} replays to {@code outcome}; {@code features} are those that the run added. */
   ViolationReview(
@@ -87,6 +88,7 @@ final class ViolationReview {
       features.add(violation.createFeature(Feature.Kind.REPEATED_VIOLATION));
       features.add(violation.createContextFeature());
       refuted = explicit.outcome().violation() == null;
+      refutedSymptomId = violation.findingId();
       attributeOutcome(explicit.schedule(), explicit.outcome(), explicit.recording());
       if (refuted || outcome.violation() == null) {
         schedule = explicit.schedule();
@@ -123,7 +125,8 @@ final class ViolationReview {
 
   String getMessage() {
     return refuted
-        ? "a probe found a violation that the same crash in the whole cluster does not show"
+        ? "a probe found a violation that the same crash in the whole cluster does not show: "
+            + refutedSymptomId
         : outcome.message();
   }
 

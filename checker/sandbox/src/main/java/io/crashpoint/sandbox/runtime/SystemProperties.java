@@ -3,7 +3,11 @@ package io.crashpoint.sandbox.runtime;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +32,46 @@ public final class SystemProperties {
           "user.timezone",
           "UTC");
 
+  /**
+   * The properties of the JVM and the checker, whose number varies with the JDK and the command.
+   */
+  private static final Pattern VARYING_NAMES =
+      Pattern.compile(
+          "(apple|com\\.sun|crashpoint|java|jdk|jna|native|picocli|std(in|out|err)|sun|user)\\..*");
+
+  /** Those among them that every JDK has. */
+  private static final Pattern STANDARD_NAMES =
+      Pattern.compile(
+          "java\\.(class\\.(path|version)|home|library\\.path|vendor|version"
+              + "|(vm\\.)?specification\\.(name|vendor|version)|vm\\.(name|vendor|version))|user\\.name");
+
+  /**
+   * Lists the same names in every JVM, because a loop over them passes preemption points. The
+   * others can still be looked up.
+   */
+  private static final class ProcessProperties extends Properties {
+    private static final long serialVersionUID = 1;
+
+    private final transient Set<String> assignedNames;
+
+    ProcessProperties(Set<String> assignedNames) {
+      this.assignedNames = assignedNames;
+    }
+
+    @Override
+    public @Nullable String getProperty(String name) {
+      String value = super.getProperty(name);
+      return value == null && !isListed(name) && !assignedNames.contains(name)
+          ? System.getProperty(name)
+          : value;
+    }
+  }
+
   private SystemProperties() {}
+
+  private static boolean isListed(String name) {
+    return !VARYING_NAMES.matcher(name).matches() || STANDARD_NAMES.matcher(name).matches();
+  }
 
   @Replaces(System.class)
   public static @Nullable String getProperty(String name) {
@@ -96,9 +139,15 @@ public final class SystemProperties {
       System.setProperties(properties);
       return;
     }
-    Properties initialProperties = (Properties) System.getProperties().clone();
-    initialProperties.putAll(HOST_PROPERTIES);
     JdkGlobals globals = JdkGlobals.getCurrent();
+    Properties initialProperties = new ProcessProperties(globals.assignedPropertyNames);
+    SortedMap<String, String> values = new TreeMap<>(HOST_PROPERTIES);
+    for (String name : System.getProperties().stringPropertyNames()) {
+      if (isListed(name)) {
+        values.putIfAbsent(name, System.getProperty(name));
+      }
+    }
+    values.forEach(initialProperties::setProperty);
     globals.initialProperties = initialProperties;
     globals.properties = properties == null ? (Properties) initialProperties.clone() : properties;
   }

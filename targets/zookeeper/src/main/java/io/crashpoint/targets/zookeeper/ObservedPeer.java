@@ -32,6 +32,7 @@ final class ObservedPeer extends QuorumPeer {
   private final NodeObserver nodeObserver;
   private final Consumer<@Nullable ZooKeeperServer> serverListener;
   private @Nullable SnapshotMetadata pendingInstall;
+  private boolean installSaved;
   private boolean recovered;
   private boolean leading;
 
@@ -75,6 +76,7 @@ final class ObservedPeer extends QuorumPeer {
       pendingInstall =
           new SnapshotMetadata(
               last.index(), last.term(), Znodes.convertVoters(getQuorumVerifier()));
+      installSaved = false;
       nodeObserver.reportClaim(new Event.InstallStarted(pendingInstall));
     }
   }
@@ -110,10 +112,17 @@ final class ObservedPeer extends QuorumPeer {
         StateDigest.EMPTY);
   }
 
+  /** A follower stores the new epoch after its leader's snapshot. */
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    super.setCurrentEpoch(epoch);
+    installSaved = true;
+  }
+
   @Override
   public void setZooKeeperServer(@Nullable ZooKeeperServer server) {
     super.setZooKeeperServer(server);
-    if (server != null && pendingInstall != null) {
+    if (pendingInstall != null && (server != null || installSaved)) {
       nodeObserver.reportClaim(new Event.InstallFinished(pendingInstall, pendingInstall.index()));
     }
     pendingInstall = null;
