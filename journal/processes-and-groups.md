@@ -53,9 +53,4 @@ The goal was no cost. These times include the JVM's warm-up, and I did not measu
 My first comparison had different digests. Each build used its own `raft` bundle, and the adapter's class file had changed
 with the API; a seed holds a tag of the build id.
 
-## What still assumes one group
-
-- `Simulation` adds one group, and takes the verdict from it. The listener receives only the trace of group 0.
-- A probe recovers one replica in the root directory, and a `CrashPoint` carries the model of group 0.
-- Progress is tracked for each node, not for each replica, and the library's disk usage excludes only the root's workload directory.
-- Every group has a member on every node, and the same first voters.
+[Several groups](several-groups.md) built on this, and stopped sending storage calls and timers to every trace.

@@ -15,12 +15,15 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.Event;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.Prober;
 import io.crashpoint.triage.probe.RunPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -76,14 +79,47 @@ class SeveralGroupsIT {
       Prober prober = new Prober(scenario, false, true);
       FaultEffect kill = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
 
-      assertThat(prober.probeCrash(last.get(), kill).points())
-          .hasSizeGreaterThan(8)
-          .allSatisfy(
-              point ->
-                  assertThat(
-                          prober.probeCrash(last.get().withRecoveryPoint(point), kill).findingId())
-                      .isEmpty());
+      List<CapturedCrashPoint> secondPoints =
+          prober.probeCrash(last.get(), kill).points().stream()
+              .map(last.get()::withRecoveryPoint)
+              .toList();
+
+      assertThat(secondPoints.stream().map(point -> point.host().groups().size()).distinct())
+          .containsExactly(8, 7, 6, 5, 4, 3, 2, 1);
+      assertThat(secondPoints)
+          .allSatisfy(point -> assertThat(prober.probeCrash(point, kill).findingId()).isEmpty());
     }
+  }
+
+  /** Otherwise a deletion could hide a failed recovery that a probe has shown. */
+  @Test
+  void requestToARestartedHostFollowsItsRecovery() {
+    List<String> actions = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          @Override
+          public void onEvent(
+              long timeMicros, int node, int incarnation, long sequence, Event event) {
+            if (incarnation == 2 && event instanceof Event.Recovered) {
+              actions.add("recovery");
+            } else if (incarnation == 2
+                && event instanceof Event.StorageCalled call
+                && call.path().startsWith("group-3")) {
+              actions.add("creation");
+            }
+          }
+        };
+    String script =
+        "{cluster: {groups: 3}, steps: [{write: 2}, {crash: {nodes: B, downtime: 1h}}, {create_group: 3}, {restart: B}]}";
+
+    try (Build build = ScriptRuns.loadBuild("raft")) {
+      Simulation.runScenario(
+          build.target(),
+          build.createScenario(ConfigReader.parse("script.yaml", script)),
+          listener);
+    }
+
+    assertThat(actions).startsWith("recovery", "recovery", "recovery", "creation");
   }
 
   @Test

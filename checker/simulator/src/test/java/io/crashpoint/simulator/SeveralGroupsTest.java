@@ -3,6 +3,8 @@ package io.crashpoint.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.model.Answer;
+import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
@@ -164,6 +166,32 @@ class SeveralGroupsTest {
   }
 
   @Test
+  void listenerGetsOneAnswerForARestartWhichIsTheWrongOne() {
+    List<RecoveryCheck> checks = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          @Override
+          public void onStep(int stepIndex, long timeMicros) {
+            if (stepIndex == 3) {
+              checks.clear();
+            }
+          }
+
+          @Override
+          public void onRecovery(int node, RecoveredState state, RecoveryCheck check) {
+            checks.add(check);
+          }
+        };
+
+    runScenario(
+        Defect.DELETES_NEIGHBOR,
+        "steps: [{select_groups: all}, {write: 2}, {delete_group: 1}, {crash: A}]",
+        listener);
+
+    assertThat(checks).singleElement().extracting(RecoveryCheck::data).isEqualTo(Answer.INCORRECT);
+  }
+
+  @Test
   void firstGroupsGetMostOfTheTraffic() {
     Map<String, Integer> writeCounts = new TreeMap<>();
     RunListener listener =
@@ -193,7 +221,7 @@ class SeveralGroupsTest {
             RunListener.NONE);
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(outcome.message()).contains("step 3", "no selected group exists");
+    assertThat(outcome.message()).contains("step 3", "a selected group does not exist");
   }
 
   @ParameterizedTest

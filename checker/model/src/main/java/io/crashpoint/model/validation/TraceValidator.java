@@ -407,6 +407,11 @@ public final class TraceValidator implements EventSink {
     return getNode(node).phase == NodeState.Phase.SERVING;
   }
 
+  /** Returns whether {@code node} is running and has not finished its recovery. */
+  public boolean isRecovering(int node) {
+    return getNode(node).phase == NodeState.Phase.RECOVERING;
+  }
+
   public ClaimLevel getClaimLevel() {
     return model.profile.claimLevel();
   }

@@ -148,7 +148,7 @@ final class ProfileReader {
             Collections.min(profile.getChoices(ClusterSettings.VOTERS))
                 + Collections.min(profile.getChoices(ClusterSettings.SPARES)));
     List<Step> script =
-        steps == null ? null : steps.flattenElements().stream().map(reader::readStep).toList();
+        steps == null ? null : List.copyOf(reader.readSteps(steps.flattenElements()));
     return new Profile(
         name,
         weight,

@@ -2,6 +2,7 @@ package io.crashpoint.scenario.config;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Groups;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Action;
@@ -12,6 +13,7 @@ import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.trace.NodeSet;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +32,8 @@ final class StepReader {
 
   static final List<Parameter<?>> EFFECT_PARAMETERS =
       List.of(Parameter.KIND, Parameter.LOSS, Parameter.DOWNTIME, Parameter.PEERS);
+  static final Parameter<Groups> STEP_GROUP = new Parameter<>("group", Groups.TYPE, Groups.FIRST);
+
   private static final ValueType<Long> POSITIVE = ValueType.createInteger(1, Integer.MAX_VALUE);
 
   /** The nodes that exist in every scenario of the profile. */
@@ -39,8 +43,34 @@ final class StepReader {
     existingNodes = Nodes.createRange((int) nodeCount);
   }
 
+  /** Returns whether the key {@code group} may select the groups of one {@code action}. */
+  static boolean acceptsGroupKey(Action action) {
+    return !action.getParameters().contains(Parameter.GROUP) && action != Action.SELECT_GROUPS;
+  }
+
+  /** Surrounds each step that has the key {@code group} with the selections that it stands for. */
+  List<Step> readSteps(List<YamlValue> elements) {
+    List<Step> steps = new ArrayList<>();
+    Groups defaultGroups = Groups.FIRST;
+    Groups selected = Groups.FIRST;
+    for (YamlValue element : elements) {
+      Map<Parameter<?>, Object> arguments = new HashMap<>();
+      Step step = readStep(element, arguments);
+      Groups groups = (Groups) arguments.getOrDefault(STEP_GROUP, defaultGroups);
+      if (step instanceof Step.SelectGroups select) {
+        defaultGroups = select.groups();
+        groups = defaultGroups;
+      } else if (!groups.equals(selected)) {
+        steps.add(new Step.SelectGroups(groups));
+      }
+      selected = groups;
+      steps.add(step);
+    }
+    return steps;
+  }
+
   /** Reads {@code action}, {@code action: value} or {@code action: {parameter: value}}. */
-  Step readStep(YamlValue element) {
+  private Step readStep(YamlValue element, Map<Parameter<?>, Object> arguments) {
     if (!element.isMapping()) {
       return findAction(
               new YamlValue(
@@ -60,11 +90,14 @@ final class StepReader {
     if (parameters.isEmpty() && !entry.isNull()) {
       throw entry.createError("takes no value; write '- " + entry.key() + "'");
     }
-    Map<Parameter<?>, Object> arguments = new HashMap<>();
     if (entry.isMapping() || parameters.isEmpty()) {
+      List<Parameter<?>> accepted = new ArrayList<>(parameters);
+      if (acceptsGroupKey(action)) {
+        accepted.add(STEP_GROUP);
+      }
       entry
           .getEntries("")
-          .forEach(argument -> readArgument(arguments, parameters, argument, List.of()));
+          .forEach(argument -> readArgument(arguments, accepted, argument, List.of()));
     } else {
       arguments.put(parameters.get(0), readValue(entry, parameters.get(0).type()));
     }

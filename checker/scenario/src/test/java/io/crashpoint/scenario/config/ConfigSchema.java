@@ -109,6 +109,9 @@ final class ConfigSchema {
             .forEach(
                 parameter ->
                     putProperty(arguments, parameter.key(), describeType(parameter.type())));
+        if (StepReader.acceptsGroupKey(action)) {
+          putProperty(arguments, StepReader.STEP_GROUP.key(), describeType(Groups.TYPE));
+        }
         putProperty(
             schema.withObject("/$defs/step/anyOf/1"),
             action.getKey(),

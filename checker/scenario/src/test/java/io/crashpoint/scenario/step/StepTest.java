@@ -68,4 +68,18 @@ class StepTest {
     assertThat(mapper.readValue(stored.replace("4294967298", "0"), FaultEffect.class).peers())
         .isEqualTo(Nodes.NONE);
   }
+
+  @Test
+  void groupKeySelectsTheGroupsOfOneStep() {
+    String yaml = "steps: [{select_groups: 3}, {write: {count: 2, group: [1, 2]}}, {write: 5}]";
+
+    assertThat(ConfigReader.parse("test.yaml", yaml).profiles().get(0).steps())
+        .extracting(Step::format)
+        .containsExactly(
+            "select_groups: 3",
+            "select_groups: [1, 2]",
+            "write: 2",
+            "select_groups: 3",
+            "write: 5");
+  }
 }

@@ -143,6 +143,8 @@ final class GroupMember implements ReplicaHost {
       group.updateLeader();
     } else if (RunStatistics.isSnapshotSaved(claimLevel, event)) {
       savedSnapshotCount++;
+    } else if (host != null && event instanceof Event.Recovered) {
+      host.handleRecovery();
     }
   }
 

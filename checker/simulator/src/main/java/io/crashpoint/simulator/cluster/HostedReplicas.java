@@ -72,6 +72,9 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   private @Nullable GroupMember violatingMember;
   private boolean stopping;
 
+  /** Requests wait for the end of the host's recovery, which then runs as it does in a probe. */
+  private boolean acceptingRequests;
+
   HostedReplicas(RunContext context, Cluster cluster, Recorder recorder, ClusterNode node) {
     this.cluster = cluster;
     this.recorder = recorder;
@@ -113,6 +116,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
             member.getGroup().getTrace(), node.getId(), new Event.Crashed(false));
       }
       member.detachReplica();
+      handleRecovery();
       sendRequest(slot);
     }
   }
@@ -138,7 +142,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   private void sendRequest(Slot slot) {
     HostProcess current = host;
     if (current == null
-        || !current.isStarted()
+        || !acceptingRequests
         || !node.isRunning()
         || stopping
         || slot.requestInFlight
@@ -208,6 +212,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     host = new HostProcess(nodeContext, incarnation, this);
     members.clear();
     stopping = false;
+    acceptingRequests = false;
     violatingMember = null;
     for (Slot slot : slots) {
       slot.requestInFlight = false;
@@ -227,8 +232,15 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
 
   @Override
   public void startLibrary() {
-    Objects.requireNonNull(host)
-        .startHost(() -> cluster.scheduleTask(() -> slots.forEach(this::sendRequest)));
+    Objects.requireNonNull(host).startHost(this::handleRecovery);
+  }
+
+  /** Runs when the host has started, and when one of its replicas has recovered. */
+  void handleRecovery() {
+    if (!acceptingRequests && hasRecovered()) {
+      acceptingRequests = true;
+      cluster.scheduleTask(() -> slots.forEach(this::sendRequest));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.crashpoint.simulator.recording;
 
+import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -147,10 +148,13 @@ public final class Recorder {
   private void countEvent(GroupTrace trace, int node, int incarnation, long sequence, Event event) {
     TraceValidator validator = trace.getValidator();
     if (event instanceof Event.Recovered recovered) {
-      listener.onRecovery(
-          node,
-          recovered.state(),
-          validator.checkRecovery(validator.captureObligation(node), recovered.state()));
+      RecoveryCheck check =
+          validator.checkRecovery(validator.captureObligation(node), recovered.state());
+      if (check.violation() != null
+          || traces.stream()
+              .noneMatch(other -> other != trace && other.getValidator().isRecovering(node))) {
+        listener.onRecovery(node, recovered.state(), check);
+      }
     }
     statistics.countEvent(validator, node, incarnation, event);
     budget.chargeEvent(trace.getGroupId(), node, event);

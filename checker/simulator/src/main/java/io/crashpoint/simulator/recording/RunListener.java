@@ -48,6 +48,9 @@ public interface RunListener {
   /** Called when an incarnation stops by itself, before its event. */
   default void onFailure(int node, FailureCause cause) {}
 
-  /** Called with the model's judgement of a finished recovery, before its event. */
+  /**
+   * Called with the model's judgement of a finished recovery, before its event. Of a host's
+   * recoveries, that is the last or a wrong one.
+   */
   default void onRecovery(int node, RecoveredState state, RecoveryCheck check) {}
 }

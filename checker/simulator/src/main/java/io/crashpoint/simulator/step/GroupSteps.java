@@ -86,9 +86,7 @@ public final class GroupSteps {
   private @Nullable String dispatchStep(Step step, int stepIndex) {
     if (step instanceof Step.SelectGroups select) {
       selection = select.groups();
-      return selection.equals(Groups.ALL) || runners.keySet().containsAll(selection.listNumbers())
-          ? null
-          : "it names a group that does not exist";
+      return null;
     } else if (step instanceof Step.CreateGroup creation) {
       return createGroup(creation);
     } else if (step instanceof Step.DeleteGroup deletion) {
@@ -103,14 +101,18 @@ public final class GroupSteps {
         runners.values().stream()
             .filter(runner -> selection.containsGroup(runner.getGroup().getNumber()))
             .toList();
+    String cause =
+        selection.equals(Groups.ALL) || selected.size() == selection.listNumbers().size()
+            ? null
+            : "a selected group does not exist";
     if (!isGroupStep(step)) {
       activateGroup(selected.isEmpty() ? firstRunner : selected.get(0)).runStep(step, stepIndex);
-      return null;
+      return step instanceof Step.Targeted targeted && targeted.nodes().leader() ? cause : null;
     }
     if (step instanceof Step.Write write) {
       addBackgroundOperations(write.count());
     }
-    String cause = selected.isEmpty() ? "no selected group exists" : null;
+
     for (StepRunner runner : selected) {
       String groupCause =
           context.queue().isHalted() ? null : runGroupStep(activateGroup(runner), step, stepIndex);
