@@ -7,6 +7,7 @@
 @import static io.crashpoint.report.Formats.*
 @import static io.crashpoint.scenario.setting.ValueType.formatName
 @param Explanation explanation
+@param String replayCommand
 !{Cause cause = explanation.cause();}
 !{Violation violation = explanation.evidence().getViolation();}
 !{FactorTable factors = explanation.factors();}
@@ -67,7 +68,7 @@
 
   <h2>What led to it</h2>
   <p class="note">An excerpt of <a href="${Explanation.TIMELINE_FILE_NAME}">${Explanation.TIMELINE_FILE_NAME}</a>, which ui.perfetto.dev opens.
-    <code>crashpoint replay ${Explanation.FINDING_FILE_NAME} --until EVENT</code> shows the threads and disks at an event.</p>
+    <code>${replayCommand} --until EVENT</code> shows the threads and disks at an event.</p>
   <div class="scroll"><table class="rows" id="excerpt">
     <tr><th class="number">event</th><th class="number">ms</th><th>node</th><th></th><th>state afterwards</th></tr>
     @for(TimelineExcerpt.Row row : TimelineExcerpt.selectRows(explanation.timeline(), explanation.curve(), factors))
@@ -86,7 +87,7 @@
     @endfor
   </table></div>
 
-  !{List<ThreadStack> threads = explanation.threads().stream().filter(thread -> !thread.frames().isEmpty()).toList();}
+  !{List<ThreadStack> threads = explanation.threads().stream().filter(thread -> !thread.frames().isEmpty()).sorted(java.util.Comparator.comparing(thread -> thread.node() != violation.node())).toList();}
   @if(!threads.isEmpty())
     <h2>Threads at the violation</h2>
     <div id="threads">

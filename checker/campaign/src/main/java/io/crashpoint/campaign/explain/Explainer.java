@@ -1,5 +1,7 @@
 package io.crashpoint.campaign.explain;
 
+import java.util.Objects;
+import io.crashpoint.model.Rule;
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.report.Formats;
@@ -104,9 +106,7 @@ public final class Explainer {
     CompletableFuture<List<ThreadStack>> threadTask =
         runner.startTask(
             () ->
-                StoppedRun.runUntil(
-                        build, run.getScenario(), run.getOutcome().statistics().getEventCount())
-                    .getThreads());
+                captureThreads(run));
     BooleanSupplier locationDeadline = runner.createDeadline(LOCATION_SHARE);
     CompletableFuture<List<CodeLocation>> locationTask =
         runner.startTask(
@@ -243,6 +243,12 @@ public final class Explainer {
         shrinker::runTrial,
         status);
     return shrinker.getBest();
+  }
+
+  private List<ThreadStack> captureThreads(FailingRun run) {
+    // A node that fails or stalls is ended before the event of that violation.
+    boolean isFailure = !run.getOutcome().failureSite().isEmpty() || Objects.requireNonNull(run.getOutcome().violation()).rule() == Rule.NO_PROGRESS;
+    return StoppedRun.runUntil(build, run.getScenario(), run.getOutcome().statistics().getEventCount() - (isFailure ? 1 : 0)).getThreads();
   }
 
   private Recording recordRun(Scenario scenario, RunOutcome expected) {

@@ -1,5 +1,6 @@
 package io.crashpoint.report.explain;
 
+import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.scenario.setting.ValueType;
@@ -62,19 +63,15 @@ public record TimelineEntry(
   public String formatState() {
     return state == null
         ? ""
-        : "%s, term %s, last %s, durable %s, commit %s, snapshot %s, voters %s"
+        : "%sterm %s, last %s, durable %s, commit %s, snapshot %s, voters %s"
             .formatted(
-                formatRole(state),
+                state.leader() ? "leader, " : "",
                 state.term(),
                 state.lastIndex(),
                 state.durableIndex(),
                 state.commitIndex(),
                 state.snapshotIndex(),
                 state.configuration());
-  }
-
-  static String formatRole(NodeView state) {
-    return state.leader() ? "leader" : "follower";
   }
 
   /** Describes {@code event} without its ids and hashes. */
@@ -97,6 +94,9 @@ public record TimelineEntry(
               ? ""
               : " (%s bytes at offset %s)".formatted(called.length(), called.offset()))
           + (called.failed() ? ", which fails" : "");
+    } else if (event instanceof Event.Recovered recovered) {
+      RecoveredState state = recovered.state();
+      return "recovers term %s, vote %s, last index %s, voters %s".formatted(state.term(), NodeSet.formatNode(state.votedFor()), state.lastIndex(), state.configuration());
     } else if (event instanceof Event.Failed failed) {
       return ValueType.formatName(failed.kind()) + ": " + failed.reason();
     }

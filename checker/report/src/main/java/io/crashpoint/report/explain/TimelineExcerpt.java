@@ -76,17 +76,18 @@ public final class TimelineExcerpt {
         errorCount,
         "first such exception",
         entry ->
-            entry.kind() == Kind.EXCEPTION && isSignificant(entry) && !entry.frames().isEmpty());
+            entry.kind() == Kind.EXCEPTION && isSignificant(entry) && entry.timeMicros() > 0 && !entry.frames().isEmpty());
     excerpt.selectFirstOfShapes(
         errorCount,
         "first such warning",
         entry ->
             entry.kind() == Kind.LOG
                 && entry.text().matches("(?s).*\\b(WARN|WARNING|ERROR|SEVERE|FATAL)\\b.*"));
-    excerpt.selectLast(
-        isStall ? 0 : 10,
-        "last on this node",
-        entry -> entry.node() == violation.node() && isSignificant(entry));
+    if (!isStall) {
+      Predicate<TimelineEntry> isOnNode = entry -> entry.node() == violation.node() && isSignificant(entry);
+      excerpt.selectLast(8, "last on this node", isOnNode.and(entry -> entry.kind() != Kind.LOG));
+      excerpt.selectLast(4, "last on this node", isOnNode.and(entry -> entry.kind() == Kind.LOG && entry.state() != null));
+    }
     excerpt.selectLast(30, "", entry -> entry.kind() == Kind.STEP || entry.kind() == Kind.FAULT);
     excerpt.selectLast(30, "", TimelineExcerpt::isStateChange);
     return excerpt.reasonsByIndex.entrySet().stream()
@@ -166,6 +167,7 @@ public final class TimelineExcerpt {
                   entry ->
                       entry.timeMicros() <= endMicros
                           && !entry.threadName().equals(preemption.threadName())))
+          .takeWhile(other -> !(entries.get(other).event() instanceof Event.Started))
           .filter(other -> shapes.add(entries.get(other).formatShape()))
           .limit(isInRise.test(preemption) ? 10 : 3)
           .forEach(other -> reasonsByIndex.putIfAbsent(other, "during a preemption"));

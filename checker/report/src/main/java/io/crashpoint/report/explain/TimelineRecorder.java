@@ -143,7 +143,7 @@ public final class TimelineRecorder implements RunListener {
   public void onException(long timeMicros, int node, Throwable exception) {
     ThreadScheduler threads = ThreadScheduler.findCurrent();
     // The static initializers of a library run in only one run of the JVM.
-    if (exception != lastException && (threads == null || !threads.isInitializingClass())) {
+    if (exception != lastException && !isSimulatorSignal(exception) && (threads == null || !threads.isInitializingClass())) {
       lastException = exception;
       addEntry(
           Kind.EXCEPTION,
@@ -168,6 +168,11 @@ public final class TimelineRecorder implements RunListener {
         addEntry(Kind.LOG, timeMicros, 0, node, line.text(), null, null);
       }
     }
+  }
+
+  /** Such an error unwinds a thread of a crashed node. */
+  private static boolean isSimulatorSignal(Throwable exception) {
+    return exception.getClass().getName().matches("io\\.crashpoint\\..*Signal");
   }
 
   private boolean isKept() {

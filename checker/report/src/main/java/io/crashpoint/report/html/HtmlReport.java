@@ -24,8 +24,8 @@ public final class HtmlReport {
     return renderTemplate("finding.jte", Map.of("page", page));
   }
 
-  public static String renderExplanation(Explanation explanation) {
-    return renderTemplate("explanation.jte", Map.of("explanation", explanation));
+  public static String renderExplanation(Explanation explanation, String replayCommand) {
+    return renderTemplate("explanation.jte", Map.of("explanation", explanation, "replayCommand", replayCommand));
   }
 
   /** Encodes {@code text} for a data URL, so that a page needs no other file. */

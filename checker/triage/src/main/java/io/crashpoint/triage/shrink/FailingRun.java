@@ -140,9 +140,9 @@ public final class FailingRun {
   }
 
   public List<Factor> listFactors() {
-    List<Edit> edits = new ArrayList<>(listEdits());
+    List<Edit> edits = new ArrayList<>(EditGenerator.listEdits(trial, libraryChoices));
     edits.removeIf(edit -> edit.kind() == Edit.Kind.LEVEL);
-    StepRelativeFault lastFault = findLastCrashFault();
+    StepRelativeFault lastFault = trial.findLastCrashFault();
     if (lastFault != null) {
       edits.add(
           new Edit(
@@ -153,7 +153,7 @@ public final class FailingRun {
               1,
               candidate -> candidate.faults.remove(trial.faults().size() - 1)));
     }
-    List<Edit> methodEdits = listSwitchEdits(ThreadSwitch::methodId);
+    List<Edit> methodEdits = SwitchEdits.listEdits(trial, ThreadSwitch::methodId);
     if (methodEdits.size() <= MAX_METHOD_FACTOR_COUNT) {
       edits.addAll(methodEdits);
     }
@@ -204,44 +204,13 @@ public final class FailingRun {
     return settings.withValue(EnvironmentSettings.KEPT_SWITCHES, new SwitchFilter(ids));
   }
 
-  private @Nullable StepRelativeFault findLastCrashFault() {
-    Trial.LastCrash crash = trial.lastCrash();
-    return crash == null ? null : crash.fault();
+  EditPool createPool() {
+    return EditPool.create(trial, libraryChoices);
   }
 
-  /** Returns the edits of everything but the thread switches. */
-  List<Edit> listEdits() {
-    return EditGenerator.listEdits(trial, libraryChoices);
-  }
-
-  List<Edit> listSwitchEdits(Function<ThreadSwitch, Integer> groupFunction) {
-    return SwitchEdits.listEdits(trial, groupFunction);
-  }
-
-  /**
-   * Returns the run with {@code edits} and {@code seed}, or null if it lacks the finding.
-   *
-   * @param removesStepFaults whether the faults of a removed step go too, instead of moving on
-   */
-  @Nullable FailingRun runEdits(List<Edit> edits, long seed, boolean removesStepFaults) {
-    Candidate candidate = new Candidate(trial);
-    TreeSet<Integer> steps = new TreeSet<>(candidate.stepLevels.keySet());
-    edits.forEach(edit -> edit.action().accept(candidate));
-    if (removesStepFaults) {
-      candidate
-          .faults
-          .values()
-          .removeIf(
-              fault -> {
-                Integer step = steps.ceiling(fault.step());
-                return step != null
-                    && !candidate.stepLevels.containsKey(step)
-                    && !fault.equals(findLastCrashFault());
-              });
-    }
-    return runCandidate(
-        candidate,
-        scenario -> scenario.withSeedAndFaults(seed, scenario.faults()),
+  /** Returns the run with the edits of {@code group}, or null if it lacks the finding. */
+  @Nullable FailingRun runGroup(GroupSampler.Group group, long seed) {
+    return runCandidate(group.createCandidate(trial), scenario -> scenario.withSeedAndFaults(seed, scenario.faults()),
         MAX_EDIT_EVENT_FACTOR);
   }
 
@@ -250,7 +219,7 @@ public final class FailingRun {
     Reproducer copy = new Reproducer(reproducer, override, maxEventFactor);
     // A removed crash must not be moved to another call.
     boolean lacksLastCrash =
-        findLastCrashFault() != null && !candidate.faults.containsKey(trial.faults().size() - 1);
+        trial.findLastCrashFault() != null && !candidate.faults.containsKey(trial.faults().size() - 1);
     Trial result = copy.runCandidate(lacksLastCrash ? trial.withoutLastCrash() : trial, candidate);
     Reproducer.Verification verified = result == null ? null : copy.verifyTrial(result);
     return result == null || verified == null

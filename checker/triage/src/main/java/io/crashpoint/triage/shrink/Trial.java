@@ -47,6 +47,10 @@ record Trial(
     return new Trial(schedule, scenario, outcome, faults, faultCount, null, lastStepIndex, work);
   }
 
+  @Nullable StepRelativeFault findLastCrashFault() {
+    return lastCrash == null ? null : lastCrash.fault();
+  }
+
   Reduction getReduction() {
     return Objects.requireNonNull(schedule.reduction());
   }
