@@ -228,7 +228,7 @@ public final class Explainer {
         .orElseThrow(
             () ->
                 createFailure(
-                    "the finding did not recur in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
+                    "the finding did not recur within the time limit, in its own run or in %s; raise --time-limit, or pass a build with the bug as --library or --target"
                         .formatted(Formats.formatCount(endedCount.get(), "variant"))));
   }
 

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * the deadline, so neither a long run nor a blocked one delays the result.
  */
 final class TrialRunner implements AutoCloseable {
-  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ExecutorService executor;
