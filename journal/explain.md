@@ -72,8 +72,6 @@ An exception is shown without its message, because `getMessage` is library code 
 | The logarithm is uniform | 11 of 17 |
 | **In proportion to the gain of each size so far, and a step's faults may go with it** | 13 of 16; one no longer recurred on that build |
 
-RESULT
-
 We also tried those groups in a campaign's `Shrinker`, after its planner's first six failures, with the same budgets (35 first examples, seed 7402).
 
 | Budget | Planner alone | With sampled groups |
@@ -87,4 +85,3 @@ So `Shrinker` is unchanged. Its large findings are runs of which its budget allo
 
 - A variant that fails without a factor is a smaller run, but does not replace the smallest one.
 - A continuation is compared by its symptom, since attribution replays a scenario and a continuation is none.
-- The timeline follows group 0 only.

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param eventNumber counts the run's events from 1, through this entry
  * @param durationMicros how long a preempted thread stopped; otherwise 0
  * @param node {@link NodeSet#NO_NODE} for a step
+ * @param groupName empty unless the run has several groups, and this is an event of one
  * @param threadName empty outside the threads of a node
  * @param frames the library's, innermost first
  * @param state that of the node afterwards; null unless it is running and has recovered
@@ -27,6 +28,7 @@ public record TimelineEntry(
     long timeMicros,
     long durationMicros,
     int node,
+    String groupName,
     String threadName,
     String text,
     List<SourceLine> frames,
@@ -56,7 +58,7 @@ public record TimelineEntry(
   /** Returns what the repetitions of one action on one node share. */
   String formatShape() {
     String action = text.replaceAll("[0-9a-f-]*[0-9][0-9a-f-]*", "");
-    return node
+    return groupName + node
         + (kind == Kind.LOG && !frames.isEmpty() ? SourceLine.formatCallers(frames, 2) : action);
   }
 

@@ -68,7 +68,7 @@ public final class TimelineExcerpt {
         "index " + index,
         entry ->
             index > 0
-                && findLogIndex(entry) == index
+                && findLogIndex(entry) == index && entry.groupName().equals(violation.groupName())
                 && !(entry.event() instanceof Event.MessageReceived));
     // Exceptions and warnings tell more about a stall or a failure than about a wrong claim.
     int errorCount = violation.event() instanceof Event.Failed ? 8 : 3;

@@ -1,5 +1,7 @@
 package io.crashpoint.report.explain;
 
+import io.crashpoint.simulator.recording.GroupTrace;
+import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.LibraryLog;
@@ -51,6 +53,8 @@ public final class TimelineRecorder implements RunListener {
   private final LibraryLog log = new LibraryLog();
   private @Nullable TraceValidator validator;
   private @Nullable Throwable lastException;
+  private final List<GroupTrace> eventTraces = new ArrayList<>();
+  private @Nullable Event groupEvent;
   private long eventNumber;
   private long nowMicros;
 
@@ -98,6 +102,16 @@ public final class TimelineRecorder implements RunListener {
             + (address == null ? "" : " at " + address.formatCall()),
         null,
         null);
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Each group's trace gets the same object.
+  public void onGroupEvent(GroupTrace trace, int node, int incarnation, long sequence, Event event) {
+    if (event != groupEvent) {
+      eventTraces.clear();
+    }
+    groupEvent = event;
+    eventTraces.add(trace);
   }
 
   @Override
@@ -198,6 +212,8 @@ public final class TimelineRecorder implements RunListener {
     ScheduledThread thread = threads == null ? null : threads.findCurrentThread();
     StackTraceElement[] stack =
         Objects.requireNonNullElseGet(exception, Throwable::new).getStackTrace();
+    GroupTrace trace = event != null && event.equals(groupEvent) && eventTraces.size() == 1 ? eventTraces.get(0) : null;
+    String groupName = trace == null ? "" : trace.getName();
     entries.add(
         new TimelineEntry(
             kind,
@@ -205,13 +221,16 @@ public final class TimelineRecorder implements RunListener {
             timeMicros,
             durationMicros,
             node,
-            thread == null ? "" : thread.getName(),
-            ExceptionText.sanitizeText(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))),
+            groupName, thread == null ? "" : thread.getName(), (groupName.isEmpty() ? "" : groupName + ": ") + ExceptionText.sanitizeText(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))),
             sharedStacks.computeIfAbsent(
                 sources.listLibraryFrames(Arrays.asList(stack), MAX_FRAME_COUNT), frames -> frames),
             event,
-            validator != null && recoveredNodes.contains(node)
-                ? validator.getNodeView(node)
-                : null));
+            findState(node, trace)));
+  }
+
+  /** With several groups, only an event of one group has a state. */
+  private @Nullable NodeView findState(int node, @Nullable GroupTrace trace) {
+    TraceValidator model = trace != null ? trace.getValidator() : scenario.settings().hasSeveralGroups() ? null : validator;
+    return model != null && recoveredNodes.contains(node) && model.isServing(node) ? model.getNodeView(node) : null;
   }
 }

@@ -86,12 +86,13 @@ public final class TraceEventWriter {
     }
     NodeView state = entry.state();
     if (state != null) {
-      writeCounter(track, "term", state.term());
-      writeCounter(track, "is leader", state.leader() ? 1 : 0);
-      writeCounter(track, "last index", state.lastIndex());
-      writeCounter(track, "durable index", state.durableIndex());
-      writeCounter(track, "commit index", state.commitIndex());
-      writeCounter(track, "snapshot index", state.snapshotIndex());
+      String prefix = entry.groupName().isEmpty() ? "" : entry.groupName() + ": ";
+      writeCounter(track, prefix + "term", state.term());
+      writeCounter(track, prefix + "is leader", state.leader() ? 1 : 0);
+      writeCounter(track, prefix + "last index", state.lastIndex());
+      writeCounter(track, prefix + "durable index", state.durableIndex());
+      writeCounter(track, prefix + "commit index", state.commitIndex());
+      writeCounter(track, prefix + "snapshot index", state.snapshotIndex());
     }
   }
 

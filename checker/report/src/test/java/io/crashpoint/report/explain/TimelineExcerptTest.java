@@ -39,6 +39,6 @@ class TimelineExcerptTest {
   }
 
   private void addEntry(Kind kind, String method, Event event) {
-    entries.add(new TimelineEntry(kind, entries.size(), entries.size(), 0, 0, "thread", method, List.of(new SourceLine(method, "")), event, null));
+    entries.add(new TimelineEntry(kind, entries.size(), entries.size(), 0, 0, "", "thread", method, List.of(new SourceLine(method, "")), event, null));
   }
 }
