@@ -72,6 +72,10 @@ An exception is shown without its message, because `getMessage` is library code 
 | The logarithm is uniform | 11 of 17 |
 | **In proportion to the gain of each size so far, and a step's faults may go with it** | 13 of 16; one no longer recurred on that build |
 
+On the untuned seed 7402, a campaign of 250 runs had 42 findings. **14 (33%) had at most 15 steps and 5 preemptions, and 39 (93%) had after
+`RandomShrinker`.** It ran alone on one thread for at most 150 CPU seconds each, which is its share of a default `explain` on one core. The
+other three ran out of time. The campaign's share was 63% when every finding had the full budget; most now get only the brief one.
+
 We also tried those groups in a campaign's `Shrinker`, after its planner's first six failures, with the same budgets (35 first examples, seed 7402).
 
 | Budget | Planner alone | With sampled groups |

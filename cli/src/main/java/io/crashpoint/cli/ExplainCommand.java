@@ -85,7 +85,10 @@ final class ExplainCommand implements Callable<Integer> {
 
     Path page = directory.resolve(Explanation.PAGE_FILE_NAME);
     Files.writeString(smallestFile, explanation.fileText());
-    Files.writeString(page, HtmlReport.renderExplanation(explanation, targetOptions.createReplayCommands(null).formatFileCommand(smallestFile)));
+    Files.writeString(
+        page,
+        HtmlReport.renderExplanation(
+            explanation, targetOptions.createReplayCommands(null).formatFileCommand(smallestFile)));
     TraceEventWriter.writeTimeline(
         explanation.timeline(), directory.resolve(Explanation.TIMELINE_FILE_NAME));
     specification.commandLine().getOut().printf("%s%n%nPage: %s%n", explanation.formatText(), page);

@@ -1,9 +1,8 @@
 package io.crashpoint.campaign.explain;
 
-import java.util.Objects;
-import io.crashpoint.model.Rule;
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.model.Rule;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.SourceLookup;
@@ -33,6 +32,7 @@ import io.crashpoint.triage.shrink.RandomShrinker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -103,10 +103,7 @@ public final class Explainer {
         run.createFinding(build.createFactory(config).formatSeed(Schedule.createFresh(0, 0)));
     CompletableFuture<Recording> recordingTask =
         runner.startTask(() -> recordRun(build.createScenario(config), run.getOutcome()));
-    CompletableFuture<List<ThreadStack>> threadTask =
-        runner.startTask(
-            () ->
-                captureThreads(run));
+    CompletableFuture<List<ThreadStack>> threadTask = runner.startTask(() -> captureThreads(run));
     BooleanSupplier locationDeadline = runner.createDeadline(LOCATION_SHARE);
     CompletableFuture<List<CodeLocation>> locationTask =
         runner.startTask(
@@ -247,8 +244,14 @@ public final class Explainer {
 
   private List<ThreadStack> captureThreads(FailingRun run) {
     // A node that fails or stalls is ended before the event of that violation.
-    boolean isFailure = !run.getOutcome().failureSite().isEmpty() || Objects.requireNonNull(run.getOutcome().violation()).rule() == Rule.NO_PROGRESS;
-    return StoppedRun.runUntil(build, run.getScenario(), run.getOutcome().statistics().getEventCount() - (isFailure ? 1 : 0)).getThreads();
+    boolean isFailure =
+        !run.getOutcome().failureSite().isEmpty()
+            || Objects.requireNonNull(run.getOutcome().violation()).rule() == Rule.NO_PROGRESS;
+    return StoppedRun.runUntil(
+            build,
+            run.getScenario(),
+            run.getOutcome().statistics().getEventCount() - (isFailure ? 1 : 0))
+        .getThreads();
   }
 
   private Recording recordRun(Scenario scenario, RunOutcome expected) {

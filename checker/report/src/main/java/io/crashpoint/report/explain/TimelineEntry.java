@@ -1,12 +1,12 @@
 package io.crashpoint.report.explain;
 
-import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.report.evidence.SourceLine;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,8 @@ public record TimelineEntry(
   /** Returns what the repetitions of one action on one node share. */
   String formatShape() {
     String action = text.replaceAll("[0-9a-f-]*[0-9][0-9a-f-]*", "");
-    return groupName + node
+    return groupName
+        + node
         + (kind == Kind.LOG && !frames.isEmpty() ? SourceLine.formatCallers(frames, 2) : action);
   }
 
@@ -98,7 +99,12 @@ public record TimelineEntry(
           + (called.failed() ? ", which fails" : "");
     } else if (event instanceof Event.Recovered recovered) {
       RecoveredState state = recovered.state();
-      return "recovers term %s, vote %s, last index %s, voters %s".formatted(state.term(), NodeSet.formatNode(state.votedFor()), state.lastIndex(), state.configuration());
+      return "recovers term %s, vote %s, last index %s, voters %s"
+          .formatted(
+              state.term(),
+              NodeSet.formatNode(state.votedFor()),
+              state.lastIndex(),
+              state.configuration());
     } else if (event instanceof Event.Failed failed) {
       return ValueType.formatName(failed.kind()) + ": " + failed.reason();
     }

@@ -68,7 +68,8 @@ public final class TimelineExcerpt {
         "index " + index,
         entry ->
             index > 0
-                && findLogIndex(entry) == index && entry.groupName().equals(violation.groupName())
+                && findLogIndex(entry) == index
+                && entry.groupName().equals(violation.groupName())
                 && !(entry.event() instanceof Event.MessageReceived));
     // Exceptions and warnings tell more about a stall or a failure than about a wrong claim.
     int errorCount = violation.event() instanceof Event.Failed ? 8 : 3;
@@ -76,7 +77,10 @@ public final class TimelineExcerpt {
         errorCount,
         "first such exception",
         entry ->
-            entry.kind() == Kind.EXCEPTION && isSignificant(entry) && entry.timeMicros() > 0 && !entry.frames().isEmpty());
+            entry.kind() == Kind.EXCEPTION
+                && isSignificant(entry)
+                && entry.timeMicros() > 0
+                && !entry.frames().isEmpty());
     excerpt.selectFirstOfShapes(
         errorCount,
         "first such warning",
@@ -84,9 +88,13 @@ public final class TimelineExcerpt {
             entry.kind() == Kind.LOG
                 && entry.text().matches("(?s).*\\b(WARN|WARNING|ERROR|SEVERE|FATAL)\\b.*"));
     if (!isStall) {
-      Predicate<TimelineEntry> isOnNode = entry -> entry.node() == violation.node() && isSignificant(entry);
+      Predicate<TimelineEntry> isOnNode =
+          entry -> entry.node() == violation.node() && isSignificant(entry);
       excerpt.selectLast(8, "last on this node", isOnNode.and(entry -> entry.kind() != Kind.LOG));
-      excerpt.selectLast(4, "last on this node", isOnNode.and(entry -> entry.kind() == Kind.LOG && entry.state() != null));
+      excerpt.selectLast(
+          4,
+          "last on this node",
+          isOnNode.and(entry -> entry.kind() == Kind.LOG && entry.state() != null));
     }
     excerpt.selectLast(30, "", entry -> entry.kind() == Kind.STEP || entry.kind() == Kind.FAULT);
     excerpt.selectLast(30, "", TimelineExcerpt::isStateChange);

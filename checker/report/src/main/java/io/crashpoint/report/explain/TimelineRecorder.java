@@ -1,6 +1,5 @@
 package io.crashpoint.report.explain;
 
-import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.model.NodeView;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.report.Formats;
@@ -17,6 +16,7 @@ import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.simulator.node.ThreadSwitch;
+import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
@@ -106,7 +106,8 @@ public final class TimelineRecorder implements RunListener {
 
   @Override
   @SuppressWarnings("ReferenceEquality") // Each group's trace gets the same object.
-  public void onGroupEvent(GroupTrace trace, int node, int incarnation, long sequence, Event event) {
+  public void onGroupEvent(
+      GroupTrace trace, int node, int incarnation, long sequence, Event event) {
     if (event != groupEvent) {
       eventTraces.clear();
     }
@@ -157,7 +158,9 @@ public final class TimelineRecorder implements RunListener {
   public void onException(long timeMicros, int node, Throwable exception) {
     ThreadScheduler threads = ThreadScheduler.findCurrent();
     // The static initializers of a library run in only one run of the JVM.
-    if (exception != lastException && !isSimulatorSignal(exception) && (threads == null || !threads.isInitializingClass())) {
+    if (exception != lastException
+        && !isSimulatorSignal(exception)
+        && (threads == null || !threads.isInitializingClass())) {
       lastException = exception;
       addEntry(
           Kind.EXCEPTION,
@@ -212,7 +215,10 @@ public final class TimelineRecorder implements RunListener {
     ScheduledThread thread = threads == null ? null : threads.findCurrentThread();
     StackTraceElement[] stack =
         Objects.requireNonNullElseGet(exception, Throwable::new).getStackTrace();
-    GroupTrace trace = event != null && event.equals(groupEvent) && eventTraces.size() == 1 ? eventTraces.get(0) : null;
+    GroupTrace trace =
+        event != null && event.equals(groupEvent) && eventTraces.size() == 1
+            ? eventTraces.get(0)
+            : null;
     String groupName = trace == null ? "" : trace.getName();
     entries.add(
         new TimelineEntry(
@@ -221,7 +227,11 @@ public final class TimelineRecorder implements RunListener {
             timeMicros,
             durationMicros,
             node,
-            groupName, thread == null ? "" : thread.getName(), (groupName.isEmpty() ? "" : groupName + ": ") + ExceptionText.sanitizeText(text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))),
+            groupName,
+            thread == null ? "" : thread.getName(),
+            (groupName.isEmpty() ? "" : groupName + ": ")
+                + ExceptionText.sanitizeText(
+                    text.substring(0, Math.min(text.length(), MAX_TEXT_LENGTH))),
             sharedStacks.computeIfAbsent(
                 sources.listLibraryFrames(Arrays.asList(stack), MAX_FRAME_COUNT), frames -> frames),
             event,
@@ -230,7 +240,12 @@ public final class TimelineRecorder implements RunListener {
 
   /** With several groups, only an event of one group has a state. */
   private @Nullable NodeView findState(int node, @Nullable GroupTrace trace) {
-    TraceValidator model = trace != null ? trace.getValidator() : scenario.settings().hasSeveralGroups() ? null : validator;
-    return model != null && recoveredNodes.contains(node) && model.isServing(node) ? model.getNodeView(node) : null;
+    TraceValidator model =
+        trace != null
+            ? trace.getValidator()
+            : scenario.settings().hasSeveralGroups() ? null : validator;
+    return model != null && recoveredNodes.contains(node) && model.isServing(node)
+        ? model.getNodeView(node)
+        : null;
   }
 }

@@ -25,7 +25,8 @@ public final class HtmlReport {
   }
 
   public static String renderExplanation(Explanation explanation, String replayCommand) {
-    return renderTemplate("explanation.jte", Map.of("explanation", explanation, "replayCommand", replayCommand));
+    return renderTemplate(
+        "explanation.jte", Map.of("explanation", explanation, "replayCommand", replayCommand));
   }
 
   /** Encodes {@code text} for a data URL, so that a page needs no other file. */

@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -210,7 +208,9 @@ public final class FailingRun {
 
   /** Returns the run with the edits of {@code group}, or null if it lacks the finding. */
   @Nullable FailingRun runGroup(GroupSampler.Group group, long seed) {
-    return runCandidate(group.createCandidate(trial), scenario -> scenario.withSeedAndFaults(seed, scenario.faults()),
+    return runCandidate(
+        group.createCandidate(trial),
+        scenario -> scenario.withSeedAndFaults(seed, scenario.faults()),
         MAX_EDIT_EVENT_FACTOR);
   }
 
@@ -219,7 +219,8 @@ public final class FailingRun {
     Reproducer copy = new Reproducer(reproducer, override, maxEventFactor);
     // A removed crash must not be moved to another call.
     boolean lacksLastCrash =
-        trial.findLastCrashFault() != null && !candidate.faults.containsKey(trial.faults().size() - 1);
+        trial.findLastCrashFault() != null
+            && !candidate.faults.containsKey(trial.faults().size() - 1);
     Trial result = copy.runCandidate(lacksLastCrash ? trial.withoutLastCrash() : trial, candidate);
     Reproducer.Verification verified = result == null ? null : copy.verifyTrial(result);
     return result == null || verified == null

@@ -1,15 +1,15 @@
 package io.crashpoint.triage.shrink;
 
-import java.util.stream.Collectors;
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.triage.shrink.EditPool.Category;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import io.crashpoint.scenario.step.RandomStream;
 import java.util.Set;
 import java.util.TreeSet;
-import io.crashpoint.triage.shrink.EditPool.Category;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Draws random groups of edits, and learns which categories and sizes succeed. Unlike {@link
@@ -24,7 +24,9 @@ final class GroupSampler {
 
   private static final double PRIOR_SUCCESS_COUNT = 0.3;
 
-  /** The groups of {@code category} with at least {@code minSize} edits, and fewer than twice that. */
+  /**
+   * The groups of {@code category} with at least {@code minSize} edits, and fewer than twice that.
+   */
   record GroupClass(Category category, int minSize) {}
 
   /** With {@code removesStepFaults}, the faults of a removed step go too, instead of moving on. */
@@ -38,7 +40,10 @@ final class GroupSampler {
     /** Returns the same edits of another run. */
     Group moveToPool(EditPool pool) {
       Set<Long> keys = getKeys();
-      return new Group(groupClass, pool.streamEdits().filter(edit -> keys.contains(edit.key())).toList(), removesStepFaults);
+      return new Group(
+          groupClass,
+          pool.streamEdits().filter(edit -> keys.contains(edit.key())).toList(),
+          removesStepFaults);
     }
 
     Candidate createCandidate(Trial trial) {
@@ -46,10 +51,16 @@ final class GroupSampler {
       TreeSet<Integer> steps = new TreeSet<>(candidate.stepLevels.keySet());
       edits.forEach(edit -> edit.action().accept(candidate));
       if (removesStepFaults) {
-        candidate.faults.values().removeIf(fault -> {
-          Integer step = steps.ceiling(fault.step());
-          return step != null && !candidate.stepLevels.containsKey(step) && !fault.equals(trial.findLastCrashFault());
-        });
+        candidate
+            .faults
+            .values()
+            .removeIf(
+                fault -> {
+                  Integer step = steps.ceiling(fault.step());
+                  return step != null
+                      && !candidate.stepLevels.containsKey(step)
+                      && !fault.equals(trial.findLastCrashFault());
+                });
       }
       return candidate;
     }
@@ -74,7 +85,10 @@ final class GroupSampler {
       for (int size = 1; size <= pool.listEdits(category).size(); size *= 2) {
         GroupClass groupClass = new GroupClass(category, size);
         Results results = resultsByClass.getOrDefault(groupClass, Results.EMPTY);
-        double gain = pool.estimateGain(category, size) * (results.successCount() + PRIOR_SUCCESS_COUNT / Math.sqrt(size)) / (results.trialCount() + 1);
+        double gain =
+            pool.estimateGain(category, size)
+                * (results.successCount() + PRIOR_SUCCESS_COUNT / Math.sqrt(size))
+                / (results.trialCount() + 1);
         totalGain += gain;
         drawn = random.nextDouble() * totalGain < gain ? groupClass : drawn;
       }
@@ -83,7 +97,8 @@ final class GroupSampler {
       return Group.EMPTY;
     }
     List<Edit> edits = pool.listEdits(drawn.category());
-    int size = (int) random.drawBetween(drawn.minSize(), Math.min(edits.size(), 2 * drawn.minSize() - 1));
+    int size =
+        (int) random.drawBetween(drawn.minSize(), Math.min(edits.size(), 2 * drawn.minSize() - 1));
     return new Group(drawn, drawEdits(edits, size), size > 2 && random.nextBoolean());
   }
 
@@ -93,17 +108,35 @@ final class GroupSampler {
       int start = Math.max(0, random.nextInt(edits.size() + 1) - size);
       return edits.subList(start, start + size);
     }
-    double[] priorities = edits.stream().mapToDouble(edit -> (edit.risk() + failureShares.getOrDefault(edit.key(), 0.0)) * random.nextDouble()).toArray();
-    return IntStream.range(0, edits.size()).boxed().sorted(Comparator.comparingDouble(index -> priorities[index])).limit(size).map(edits::get).toList();
+    double[] priorities =
+        edits.stream()
+            .mapToDouble(
+                edit ->
+                    (edit.risk() + failureShares.getOrDefault(edit.key(), 0.0))
+                        * random.nextDouble())
+            .toArray();
+    return IntStream.range(0, edits.size())
+        .boxed()
+        .sorted(Comparator.comparingDouble(index -> priorities[index]))
+        .limit(size)
+        .map(edits::get)
+        .toList();
   }
 
   void recordResult(Group group, boolean succeeded) {
     Results earlier = resultsByClass.getOrDefault(group.groupClass(), Results.EMPTY);
-    resultsByClass.put(group.groupClass(), new Results(RESULT_DECAY * earlier.successCount() + (succeeded ? 1 : 0), RESULT_DECAY * earlier.trialCount() + 1));
+    resultsByClass.put(
+        group.groupClass(),
+        new Results(
+            RESULT_DECAY * earlier.successCount() + (succeeded ? 1 : 0),
+            RESULT_DECAY * earlier.trialCount() + 1));
     if (succeeded) {
       failureShares.replaceAll((key, share) -> share * FAILURE_DECAY);
     } else {
-      group.edits().forEach(edit -> failureShares.merge(edit.key(), 1.0 / group.edits().size(), Double::sum));
+      group
+          .edits()
+          .forEach(
+              edit -> failureShares.merge(edit.key(), 1.0 / group.edits().size(), Double::sum));
     }
   }
 }

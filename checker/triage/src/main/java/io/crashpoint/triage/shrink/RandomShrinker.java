@@ -1,11 +1,11 @@
 package io.crashpoint.triage.shrink;
 
+import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.triage.shrink.GroupSampler.Group;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import org.jspecify.annotations.Nullable;
-import io.crashpoint.scenario.step.RandomStream;
 import java.util.Set;
-import io.crashpoint.triage.shrink.GroupSampler.Group;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shrinks a run on any number of threads, for as long as its caller has time. Unlike {@link
@@ -56,8 +56,14 @@ public final class RandomShrinker {
   private synchronized Plan planTrial() {
     Group pending = pendingGroups.poll();
     Group group = pending == null ? sampler.drawGroup(pool) : pending.moveToPool(pool);
-    boolean hasNewSeed = (pending == null && random.drawPercent(NEW_SEED_PERCENT)) || !triedGroups.add(group.getKeys());
-    return new Plan(best, pool.measureSize(), group, hasNewSeed ? random.nextLong() : pool.trial().scenario().seed());
+    boolean hasNewSeed =
+        (pending == null && random.drawPercent(NEW_SEED_PERCENT))
+            || !triedGroups.add(group.getKeys());
+    return new Plan(
+        best,
+        pool.measureSize(),
+        group,
+        hasNewSeed ? random.nextLong() : pool.trial().scenario().seed());
   }
 
   private synchronized void recordResult(Plan plan, @Nullable FailingRun result) {
