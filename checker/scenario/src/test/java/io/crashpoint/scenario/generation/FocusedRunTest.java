@@ -18,6 +18,7 @@ import io.crashpoint.scenario.step.Step;
 import io.crashpoint.scenario.step.Trigger;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -52,7 +53,8 @@ class FocusedRunTest {
             streamSteps("seed: 1", TARGET)
                 .filter(Step.WaitFor.class::isInstance)
                 .map(step -> ((Step.WaitFor) step).event()))
-        .contains(Trigger.values());
+        // Only a server with opaque streams waits for messages; see ConnectionResetsTest.
+        .containsAll(EnumSet.complementOf(EnumSet.of(Trigger.MESSAGE)));
   }
 
   @Test
