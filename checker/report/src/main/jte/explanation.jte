@@ -23,6 +23,10 @@
     <dt>promise</dt><dd>${violation.rule().getPromise()}</dd>
     <dt>cause</dt><dd>${cause.summary()}</dd>
     @if(!cause.repair().isEmpty())<dt>passes with</dt><dd>${cause.repair()}</dd>@endif
+    !{List<String> sites = explanation.evidence().outcome().statistics().getThreadSwitches().stream().map(each -> each.site()).distinct().toList();}
+    @if(!sites.isEmpty() && sites.size() <= 8)
+      <dt>preempted at</dt><dd id="preempted">@for(String site : sites)<div><code>${site}</code></div>@endfor</dd>
+    @endif
     @if(!explanation.suspectedLocations().isEmpty())
       <dt>suspect</dt><dd class="suspects">@for(CodeLocation location : explanation.suspectedLocations())<div><code>${location.formatFrame()}</code></div>@endfor</dd>
     @endif
@@ -52,13 +56,13 @@
   @if(!explanation.contrast().rows().isEmpty())
     <h2>Branches that distinguish failing runs</h2>
     <p class="note">All of ${formatCount(explanation.contrast().failingRunCount(), "failing run")} take these. The earliest are closest to the cause.</p>
-    <table class="rows" id="branches">
+    <div class="scroll"><table class="rows" id="branches">
       <tr><th class="number">first after event</th><th>branch</th><th class="number">passing runs that take it</th></tr>
       @for(io.crashpoint.triage.location.BranchContrast.Row row : explanation.contrast().rows())
         <tr><td class="number">${row.eventNumber()}</td><td><code>${row.location().formatFrame()}</code></td>
           <td class="number">${row.passingRunCount()} of ${explanation.contrast().passingRunCount()}</td></tr>
       @endfor
-    </table>
+    </table></div>
   @endif
 
   <h2>When it became inevitable</h2>
