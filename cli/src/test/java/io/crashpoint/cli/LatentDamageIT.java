@@ -1,10 +1,7 @@
 package io.crashpoint.cli;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,21 +12,18 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Checks that show at once what would harm only later, and the slow designs that must pass them.
  */
 class LatentDamageIT {
-  /** {@code script} is the content of a YAML flow mapping. */
-  record Case(String patch, String expectedText, String script) {}
-
   @TempDir Path directory;
 
-  static Stream<Case> listCases() {
+  static Stream<ScriptedMutant> listCases() {
     return Stream.of(
-        new Case(
+        new ScriptedMutant(
             "reported/inherited-joint-configuration-never-left",
             "the joint configuration was not left",
             """
           steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], until: first-committed}},
             {isolate: A}, {crash: A}, {elect: B}]
           """),
-        new Case(
+        new ScriptedMutant(
             "reported-2/failed-transfer-keeps-snapshot-open",
             "the node kept a deleted file open",
             """
@@ -37,7 +31,7 @@ class LatentDamageIT {
           steps: [{elect: A}, {write: 3}, {isolate: B}, {write: 9}, {snapshot: A}, {heal: B},
             {wait: 100ms}, {isolate: B}, {wait: 600ms}, {write: 3}, {snapshot: A}]
           """),
-        new Case(
+        new ScriptedMutant(
             "kinds/learner-flag-stale-after-install",
             "a connected majority saved no write",
             """
@@ -45,7 +39,7 @@ class LatentDamageIT {
           steps: [{elect: A}, {write: 2}, {change_learners: D}, {write: 1}, {catch_up: all}, {wait: 200ms},
             {isolate: D}, {change_voters: [A, B, D]}, {write: 3}, {snapshot: A}, {heal: D}, settle_successor]
             """),
-        new Case(
+        new ScriptedMutant(
             "reported-4/snapshot-interval-restarts-at-recovery",
             "entries after its snapshot",
             """
@@ -58,20 +52,11 @@ class LatentDamageIT {
   @Test
   void legalVariantsPassEveryScript() throws IOException {
     Launcher launcher = new Launcher(directory);
-    String profiles =
-        listCases()
-            .map(
-                testCase ->
-                    "{name: "
-                        + Path.of(testCase.patch()).getFileName()
-                        + ", "
-                        + testCase.script()
-                        + "}")
-            .collect(Collectors.joining(","));
+    String profiles = ScriptedMutant.formatProfiles(listCases());
     Path config =
         launcher.writeFile(
             "config.yaml",
-            "{runs: 16, network: {replay_percent: 100}, profiles: [" + profiles + "]}");
+            "{runs: 16, network: {replay_percent: 100}, profiles: " + profiles + "}");
     Path library =
         Launcher.buildMutant(
             "legal/joint-configuration-left-late",
@@ -85,12 +70,9 @@ class LatentDamageIT {
 
   @ParameterizedTest
   @MethodSource("listCases")
-  void scriptShowsItsBug(Case testCase) throws IOException {
-    Launcher launcher = new Launcher(directory);
-    Path script = launcher.writeFile("script.yaml", "{" + testCase.script() + "}");
+  void scriptShowsItsBug(ScriptedMutant testCase) throws IOException {
     Path mutant = Launcher.buildMutant(testCase.patch());
 
-    assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
-        .contains(testCase.expectedText());
+    testCase.assertViolation(new Launcher(directory), mutant);
   }
 }

@@ -2,14 +2,12 @@ package io.crashpoint.model;
 
 import static io.crashpoint.model.LegalScripts.createCommitByDeposedLeader;
 import static io.crashpoint.model.LegalScripts.createLateAcknowledgement;
-import static io.crashpoint.model.LegalScripts.createOlderSnapshot;
 import static io.crashpoint.model.LegalScripts.createRepeatedVote;
 import static io.crashpoint.model.LegalScripts.createUndoneTruncation;
 import static io.crashpoint.model.Scenarios.createDivergedLogs;
 import static io.crashpoint.model.Scenarios.createOldEntryOnMajority;
 import static io.crashpoint.model.Scenarios.createRetainedVoter;
 import static io.crashpoint.model.Scenarios.createSavedWrite;
-import static io.crashpoint.model.Scenarios.createSuffixPastSnapshot;
 import static io.crashpoint.model.Script.A;
 import static io.crashpoint.model.Script.ABC;
 import static io.crashpoint.model.Script.ABD;
@@ -44,7 +42,7 @@ final class LegalCases {
             listLogCases(),
             listDurabilityCases(),
             listMembershipCases(),
-            listSnapshotCases(),
+            LegalSnapshotCases.listCases(),
             listProfileCases(),
             listOverlapCases())
         .flatMap(List::stream);
@@ -362,68 +360,6 @@ final class LegalCases {
         Named.of(
             "a new leader repeats the configuration in force",
             createCluster().electLeader(B, 2, C).proposeConfiguration(B, ABC).saveEntries(B, C)));
-  }
-
-  private static List<Named<Script>> listSnapshotCases() {
-    return List.of(
-        Named.of(
-            "a snapshot is ignored, or only moves commit",
-            createSuffixPastSnapshot()
-                .deliverLeaderMessage(A, B, Kind.SNAPSHOT_CHUNK, 2)
-                .commitIndex(B, 2)
-                .deliverMessage(B, A, new Message(Kind.SNAPSHOT_RESPONSE, 1, 2, 0, true))),
-        Named.of(
-            "the log continues past an installed snapshot",
-            createSuffixPastSnapshot().installSnapshot(A, B).restartNode(B)),
-        Named.of(
-            "an install replaces a conflicting log",
-            createDivergedLogs(JOINT)
-                .proposeCommand(B)
-                .saveEntries(B, C)
-                .saveSnapshot(B)
-                .installSnapshot(B, A)
-                .restartNode(A)),
-        Named.of(
-            "the log overlaps a local snapshot",
-            createSavedWrite().saveSnapshot(B).restartNode(B, state -> state.retainLogFrom(1))),
-        Named.of(
-            "recovery finishes an interrupted install",
-            Scenarios.recoverInstall(state -> {}).replicateLog(A, B)),
-        Named.of(
-            "recovery ignores a snapshot that was never adopted",
-            createRetainedVoter().startInstall(A, B).restartNode(B).installSnapshot(A, B)),
-        Named.of("recovery uses an older snapshot and the log", createOlderSnapshot()),
-        Named.of(
-            "an acknowledgement is repeated during a later leader's install",
-            LegalScripts.createLateAcknowledgementInInstall(3)),
-        Named.of(
-            "a delayed acknowledgement leaves during a later leader's install",
-            LegalScripts.createLateAcknowledgementInInstall(2)),
-        Named.of(
-            "an install is abandoned",
-            createRetainedVoter()
-                .startInstall(A, B)
-                .proposeCommand(A)
-                .saveEntries(A, B)
-                .restartNode(B)),
-        Named.of(
-            "memory adopts a snapshot before it is durable",
-            createRetainedVoter()
-                .startInstall(A, B)
-                .truncateLog(B, 1)
-                .setConfiguration(B, ABD)
-                .commitIndex(B, 4)
-                .sendMessage(B, A, new Message(Kind.OTHER, 1, 0, 0, false))
-                .finishInstall(B, true)
-                .restartNode(B)),
-        Named.of(
-            "a snapshot holds a joint configuration",
-            createCluster()
-                .proposeConfiguration(A, JOINT)
-                .saveEntries(A, B)
-                .saveSnapshot(A)
-                .installSnapshot(A, D)
-                .restartNode(D)));
   }
 
   private static List<Named<Script>> listProfileCases() {

@@ -21,11 +21,15 @@ class DifferentialTest {
         "misuse",
         "readDefaults",
         "parseOptions",
-        "manageFiles",
         "readProperties"
       })
   void methodsGiveTheSameResults(String method) throws Throwable {
     Engine.assertSameResults(directory, "ApiProgram", method);
+  }
+
+  @Test
+  void fileMethodsGiveTheSameResults() throws Throwable {
+    Engine.assertSameResults(directory, "FileProgram", "manageFiles");
   }
 
   @Test

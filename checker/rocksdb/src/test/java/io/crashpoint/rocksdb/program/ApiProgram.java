@@ -11,10 +11,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Properties;
-import java.util.zip.CRC32C;
-import org.rocksdb.BackupEngine;
 import org.rocksdb.BackupEngineOptions;
-import org.rocksdb.BackupInfo;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
@@ -24,19 +21,15 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Holder;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LRUCache;
-import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.OptimisticTransactionDB;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
-import org.rocksdb.RestoreOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.Statistics;
 import org.rocksdb.TickerType;
 import org.rocksdb.Transaction;
@@ -334,62 +327,6 @@ public final class ApiProgram {
     }
   }
 
-  public static List<String> manageFiles(Path root) throws Exception {
-    Transcript results = new Transcript();
-    DBOptions options =
-        DBOptions.getDBOptionsFromProps(
-            createProperties(
-                "create_if_missing",
-                "true",
-                "file_checksum_gen_factory",
-                "FileChecksumGenCrc32cFactory"));
-    Path backups = Files.createDirectory(root.resolve("backups"));
-    try (TestDatabase store = new TestDatabase(root.resolve("database"), options, 1);
-        BackupEngine engine =
-            BackupEngine.open(Env.getDefault(), new BackupEngineOptions(backups.toString()));
-        SstFileWriter writer = new SstFileWriter(new EnvOptions(), new Options())) {
-      String restored = root.resolve("restored").toString();
-      results.recordOutcome(
-          "no backup",
-          () -> engine.restoreDbFromLatestBackup(restored, restored, new RestoreOptions(false)));
-      for (String key : List.of("b", "a", "c")) {
-        store.putKey(0, new WriteOptions(), key);
-        engine.createNewBackup(store.database, key.equals("a"));
-      }
-      engine.purgeOldBackups(2);
-      engine.deleteBackup(3);
-      results.recordResult(
-          "backups", () -> engine.getBackupInfo().stream().map(BackupInfo::backupId).toList());
-      engine.restoreDbFromLatestBackup(restored, restored, new RestoreOptions(false));
-      results.lines.add(TestDatabase.readContent(Path.of(restored), 1));
-      for (LiveFileMetaData file : store.database.getLiveFilesMetaData()) {
-        byte[] content = Files.readAllBytes(Path.of(file.path() + file.fileName()));
-        results.recordResult(
-            "table",
-            () ->
-                List.of(
-                    file.smallestKey(),
-                    file.largestKey(),
-                    file.columnFamilyName(),
-                    file.size() == content.length,
-                    hasChecksum(file, content)));
-      }
-      results.recordOutcome("not open", () -> writer.put(toBytes("b"), toBytes("1")));
-      writer.open(root.resolve("external").toString());
-      results.recordOutcome("no entries", writer::finish);
-      writer.put(toBuffer("b"), toBuffer("2"));
-      results.recordOutcome("descending", () -> writer.delete(toBytes("a")));
-      writer.delete(toBytes("c"));
-      writer.finish();
-      store.database.ingestExternalFile(
-          List.of(root.resolve("external").toString()),
-          new IngestExternalFileOptions(true, true, true, true));
-      results.lines.add(
-          store.formatContent(new ReadOptions()) + Files.exists(root.resolve("external")));
-    }
-    return results.lines;
-  }
-
   public static List<String> readProperties(Path root) throws Exception {
     Transcript results = new Transcript();
     try (TestDatabase store = new TestDatabase(root, TestDatabase.createOptions(), 2)) {
@@ -427,18 +364,6 @@ public final class ApiProgram {
     return properties;
   }
 
-  /** Returns a text on a release without {@code fileChecksum}. */
-  private static Object hasChecksum(LiveFileMetaData file, byte[] content) throws Exception {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content);
-    for (Method method : file.getClass().getMethods()) {
-      if (method.getName().equals("fileChecksum")) {
-        return ByteBuffer.wrap((byte[]) method.invoke(file)).getInt() == (int) checksum.getValue();
-      }
-    }
-    return "no checksum";
-  }
-
   private static List<byte[]> listKeys(RocksIterator iterator) {
     List<byte[]> keys = new ArrayList<>();
     for (; iterator.isValid(); iterator.next()) {
@@ -447,12 +372,12 @@ public final class ApiProgram {
     return keys;
   }
 
-  private static byte[] toBytes(String text) {
+  static byte[] toBytes(String text) {
     return text.getBytes();
   }
 
   /** Returns a direct buffer whose content does not start at 0. */
-  private static ByteBuffer toBuffer(String text) {
+  static ByteBuffer toBuffer(String text) {
     return ByteBuffer.allocateDirect(text.length() + 2)
         .put(toBytes("<" + text + ">"))
         .position(1)
