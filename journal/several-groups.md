@@ -1,0 +1,93 @@
+# Several groups in one process
+
+## Problem
+
+Of 58 sampled public bug reports, 10 needed several groups. One needed a shared log; the others were in the host's code that
+creates, deletes and moves groups. An adapter that reported a second group had a false alarm in its first run. One that hid it
+missed a planted bug, a group deleted as an orphan, in 1,938 runs.
+
+[Processes and groups](processes-and-groups.md) had given each group a trace. The harness still decided which replicas a process
+starts, so no host could forget or revive one.
+
+## Decisions
+
+**The host owns the list of replicas.** It reports each one that it opens, and the harness compares that with the operator's last
+request. An interrupted creation may vanish, but not after it has promised anything: the model keeps the replica's promises, so the
+existing rules judge that. A replica owes nothing once its deletion is requested. It may return half deleted, so its events are
+dropped, and so are its messages to judged replicas. It must still not stop the process.
+
+**A replica is a node of its group's trace,** with incarnations of its own. Its deletion is a kill, and its return a replaced disk.
+The model needed only two kinds of failure.
+
+| Question | Chosen | Not built, and why |
+|---|---|---|
+| Which traces get storage calls and timers? | None; no rule reads them | All, as before: N groups make N times the calls, for N traces |
+| How does a step name a group? | A step `select_groups`; the key `group` expands to it | A wrapper step: about 15 places test a step's class |
+| What does triage see? | All events, and a crash trial judges all groups | One group's projection: event indexes would differ between listeners |
+| How are groups shrunk? | Drop those that no step names, and renumber | A count in the seed: the violating group may be the last |
+| Who makes the first groups? | The same request as later ones, with crash points | `formatNode`: a second path, without faults |
+
+**The operator is careful.** It deletes a member's replica only when no other voter still counts it, and no pending request can add it.
+Otherwise a lagging peer and the empty successor form a quorum, in any Raft library. A target that does not survive a lost disk gets
+no message from before the deletion.
+
+## Wrong guesses
+
+- I expected the model to reject a new group that starts with a deleted one's log. It takes a first recovery for formatted data, and
+  the fake host with that defect passed. A new replica with commands is now `group-returned`.
+- A probe assumed that a recovering node promises nothing. But a replica with one voter elected itself while the probe waited for
+  the other groups, and the second crash "recovered an entry that no leader created": 5 of 12,054 runs were inconclusive.
+  A second crash no longer judges the groups that had already recovered.
+- The operator repeated a deletion right after a restart. That stopped a half-deleted replica before its recovery failed, so the
+  cluster refuted the probe: 13 of 23 runs of the mutant that deletes in place were inconclusive. Requests now follow the recovery.
+- `group-lost` had no exemption. Ratis starts without a directory that it could not list, and has it again after a restart.
+  After an I/O error that is now a stall, with the usual exemption.
+
+## Mutants of the host
+
+Each is one edit of `RaftHost`, with `examples/groups.yaml --fail-fast --threads 1 --seed 1`. I wrote them after the generator, so this is no blind score.
+
+| The host | Rule | Runs | CPU seconds |
+|---|---|---|---|
+| Does not sync a deletion | `group-returned` | 6 | 10 |
+| Does not sync a creation | `group-lost` | 1 | 8 |
+| Does not sync what a killed process left | `group-lost` | 94 | 52 |
+| Deletes in place | `cannot-restart` | 3 | 10 |
+| Keeps an interrupted creation's directory | `cannot-restart` | 1 | 10 |
+| Deletes without stopping the replica | `node-failed` | 1 | 10 |
+| Gives each generation the same cluster id | `no-progress` | 7 | 14 |
+| Formats a replica that rejoins | Not found | 147 | 65 |
+
+The careful operator probably makes the last one harmless; I did not prove that.
+
+## Cost
+
+All on one core of a loaded machine, with JDK 25 and the JVM's warm-up.
+
+With one group, 200 random runs had the same trace digests before and after. Three default campaigns of 400 runs took 47.7, 50.0 and
+46.4 CPU seconds before, and 49.9, 43.5 and 50.6 after. The sums are equal, but the noise is larger than 5%.
+
+For the growth, every group ran the same script: writes, an install and a crash. Each campaign had 1,600 runs divided by its groups, so
+linear growth gives a constant.
+
+| Groups | 1 | 2 | 4 | 8 | 16 | 32 |
+|---|---|---|---|---|---|---|
+| CPU seconds, without probes | 25.3 | | 23.5 | | | 27.5 |
+| With the default search | 36.1 | 39.3 | 45.2 | 50.1 | 57.6 | 62.6 |
+
+The simulation is about linear. The search is not: each probe recovers every group, and a run with 32 groups probes 24 crash points
+where one with a single group probes 13. Its second crashes took 44% of the time. Both counts have a limit for each run.
+
+## Ratis
+
+A campaign with four groups made 1,968 runs without an error or an inconclusive run, and I stopped it while it was shrinking. Of those runs 1,424 violated.
+With `-Xmx5g` and six threads its process had grown to 14 GB; with `-Xmx3g`, `-XX:MaxDirectMemorySize=512m`, `MALLOC_ARENA_MAX=2` and five, it had 4 GB when I looked.
+
+These findings need groups. I read the first three against the source of 3.3.1:
+
+- `groupRemove` deletes in place. A kill in the middle leaves a directory that keeps the whole server from starting.
+- It syncs no directory, so a power loss revives a removed group.
+- It logs a failed deletion and reports success.
+- Several runs show a deadlock between the close of a division and its leader's thread.
+
+Two stalls without an I/O error or a power loss looked like false alarms. In their logs, Ratis closes a division from its election thread; one shows `NOT_IN_CONF` in a joint configuration.
