@@ -33,7 +33,7 @@ class ReplayJvmPoolIT {
     Path jar = Files.copy(bundled.libraryJars().get(0), directory.resolve("library.jar"));
     ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
     try (Build build = Build.loadBuild(bundled.withLibraryJars(List.of(jar)));
-        ReplayJvmPool pool = new ReplayJvmPool(build)) {
+        ReplayJvmPool pool = new ReplayJvmPool(build, 2)) {
       String text = "steps: [elect]";
       long digest =
           Simulation.runScenario(

@@ -2,6 +2,7 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ClassPaths;
+import io.crashpoint.explorer.execution.HeapEstimate;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -25,10 +26,13 @@ public final class ReplayJvmPool implements AutoCloseable {
   private static final long REPLAY_TIMEOUT_MINUTES = 30;
   private static final int MAX_ATTEMPT_COUNT = 3;
 
-  /**
-   * Each JVM may grow to the heap size of this one, so their number must not follow the threads.
-   */
-  private static final int MAX_JVM_COUNT = 2;
+  private static final int MIN_JVM_COUNT = 2;
+
+  /** Confirmation takes about this share of a campaign's first minutes. */
+  private static final int CORES_PER_JVM = 4;
+
+  /** What a JVM needs besides its run. */
+  private static final long JVM_BYTES = 512 << 20;
 
   /** A new JVM costs as much as three replays, and an idle one holds a few hundred megabytes. */
   private static final long IDLE_TIMEOUT_SECONDS = 180;
@@ -40,11 +44,21 @@ public final class ReplayJvmPool implements AutoCloseable {
   private record IdleJvm(Process process, double cpuSeconds) {}
 
   private final Build build;
-  private final Semaphore jvmPermits = new Semaphore(MAX_JVM_COUNT, true);
+  private final Semaphore jvmPermits;
   private final Deque<IdleJvm> idleJvms = new ConcurrentLinkedDeque<>();
 
-  public ReplayJvmPool(Build build) {
+  public ReplayJvmPool(Build build, int maxJvmCount) {
     this.build = build;
+    jvmPermits = new Semaphore(maxJvmCount, true);
+  }
+
+  /**
+   * Returns how many JVMs keep up with a campaign on {@code coreCount} cores. Beyond the first two,
+   * they fit in half of {@code heapBytes}, which the launcher leaves free beside that heap.
+   */
+  public static int chooseJvmCount(HeapEstimate run, int coreCount, long heapBytes) {
+    long fittingCount = heapBytes / 2 / (JVM_BYTES + run.runBytes());
+    return (int) Math.max(MIN_JVM_COUNT, Math.min(coreCount / CORES_PER_JVM, fittingCount));
   }
 
   /** Repeats the replay if its JVM ends without a result, as after a kill or a long pause. */

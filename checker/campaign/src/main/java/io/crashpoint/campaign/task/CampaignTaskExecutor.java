@@ -9,6 +9,7 @@ import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.explorer.execution.HeapEstimate;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.SearchSummary;
@@ -55,7 +56,14 @@ public final class CampaignTaskExecutor implements AutoCloseable {
   public CampaignTaskExecutor(Build build, CampaignInputs inputs) {
     this.build = build;
     this.inputs = inputs;
-    replayJvms = new ReplayJvmPool(build);
+    Runtime runtime = Runtime.getRuntime();
+    replayJvms =
+        new ReplayJvmPool(
+            build,
+            ReplayJvmPool.chooseJvmCount(
+                HeapEstimate.estimateRun(inputs.config()),
+                runtime.availableProcessors(),
+                runtime.maxMemory()));
   }
 
   /**
