@@ -7,7 +7,7 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -33,7 +33,7 @@ public final class MaskReach {
         "%s: %d runs, %d with an install, %d masked, %d violated, %d undecided, %d signatures%n",
         arguments[1],
         totals.getCompletedCount(),
-        totals.getReachCount(Situation.INSTALL),
+        totals.getReachCount(CoverageGoal.INSTALL),
         totals.getMaskedCount(),
         totals.getRunCount(Verdict.VIOLATION),
         totals.getRunCount(Verdict.INCONCLUSIVE) + totals.getRunCount(Verdict.ERROR),

@@ -88,7 +88,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A copy of a partly rewound member blocked the election](copy-voids-rewind-marker.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
-| [A sweep blamed a refusal to start on a damaged disk that a step replaced](corrupt-second-crash-blames-good-library.md) | fixed | `ReplacedDiskSweepIT.refusalOfADamagedDiskIsExcused` |
+| [A sweep blamed a refusal to start on a damaged disk that a step replaced](corrupt-second-crash-blames-good-library.md) | fixed | `ReplacedDiskSweepIT.refusalOfADamagedDiskIsExempt` |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
 | [A crash window was reported as the missing sync of an unrelated file](crash-window-blamed-on-unrelated-sync.md) | fixed | `CauseIT.aCrashWindowIsNotBlamedOnAnUnrelatedWrite` |
 | [A cut line in a file of several nodes was refused](cut-line-in-shared-file-refused.md) | fixed | `TraceReadingTest.skipsACutLineBeforeRecordsOfOtherNodes` |
@@ -97,7 +97,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`postgres.damaged` was deleted although the clone fitted](damaged-directory-deleted-despite-space.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
-| [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead` |
+| [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExemptsAFollowerOnlyOnceItWasRead` |
 | [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVotersOrLearnerIsAbandoned` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | fixed | `ThreadedTargetsIT.decidesARunInWhichElectStallsJGroupsRaft` |
 | [The deciding case passed a library that serves during its recovery](deciding-case-passes-service-during-recovery.md) | fixed | `DecidingCaseIT.mutantIsCaughtWithAnotherTiming` |
@@ -128,7 +128,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [A wrongly edited history was accepted](edited-history-is-accepted.md) | fixed | `HistoryFileTest.refusesAWrongEdit` |
 | [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
-| [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError` |
+| [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.scalingSkipsAProfileThatCannotBeScaled`, `NightIT.scalingWithoutASuitableProfileIsAUsageError` |
 | [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [What an enum's constructor stored in another class was discarded](enum-registry-is-empty.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.reportsEscapeIfEnumChangesIsolatedClass` |
 | [All nodes share an unrelated field beside an enum's registry](enum-registry-shares-unrelated-field.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, `reportsEscapeIfHelperOfInitializerUsesRegistry` |
@@ -141,7 +141,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A killed thread made a run an error](escape-of-killed-thread.md) | fixed | `NodeThreadsTest.escapeOfAThreadThatCaughtItsKillIsIgnored` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
-| ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
+| ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
@@ -167,7 +167,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finite loop of copies was a hang](finite-copy-loop-hangs-with-simulated-threads.md) | fixed | `SchedulingTest.finiteLoopOfCopiesIsNoHang`, `InterceptionTest.chargesLittleForSmallCopies` |
 | [A finite loop over an object of the JDK was a stall](finite-jdk-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime`, with `bitSet` and `position` |
 | [`fleet runs` crashed on a task that a worker had refused](fleet-runs-crashes-on-refused-task.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
-| [`fleet runs` printed runs that were never made](fleet-runs-differs-for-stopped-task.md) | fixed | `FleetTaskRunnerIT.aStoppedTaskWithEnlargedRunsCanBeRepeated` |
+| [`fleet runs` printed runs that were never made](fleet-runs-differs-for-stopped-task.md) | fixed | `FleetTaskRunnerIT.aStoppedTaskWithScaledRunsCanBeRepeated` |
 | [`fleet runs` exited with 1 if its JVM could not start](fleet-runs-jvm-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [`fleet up` exited when one store member had an empty disk](fleet-up-exits-on-replaced-store-disk.md) | fixed | `ProcessSupervisorTest.restartsChildThatExitsOnceBeforeItIsReady` |
 | [A follower that could not write files stayed healthy](follower-ignores-failed-file-writes.md) | fixed | `ReplicatedDatabaseTest.followerFailsIfItCannotWritePushedOrFetchedFile`, `interruptedOrWrongPushIsNoFailureOfFollower` |
@@ -179,7 +179,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A foreign name among a replica's files stopped backups, restores and fetches](foreign-file-stops-backups.md) | fixed | `ReplicatedDatabaseTest.ignoresForeignNamesInFileDirectory` |
 | [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
-| [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.excusesASecondVoteOnlyIfTheCandidateMayHaveAPair` |
+| [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.exemptsASecondVoteOnlyIfTheCandidateMayHaveAPair` |
 | [A node that was ever one of two voters could vote twice after a lost disk](former-pair-excuses-double-vote.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteAfterAPairHasGrown` |
 | [Below `log`, a former pair of voters excused a second vote](former-pair-excuses-restarted-candidate.md) | fixed | `LostDiskVoteTest.judgesARestartedCandidateByItsRecoveredVoters` |
 | [A coordinator read from a former primary](former-primary-answers-reads.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
@@ -270,7 +270,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
 | [Values of 1 MB exhausted a worker's heap](large-values-exhaust-the-heap.md) | fixed | `CommandSizesTest.onlyAGeneratedRunLimitsItsLargeValues`, `OperationHeapTest.largeValuesLimitTheThreadCount` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
-| [A stop on a background error of RocksDB was blamed on the library](late-background-error-blamed.md) | fixed | `ExcuseTest.errorThatIsCaughtAgainExcusesAStopInOtherWords` |
+| [A stop on a background error of RocksDB was blamed on the library](late-background-error-blamed.md) | fixed | `ExemptionTest.errorThatIsCaughtAgainExemptsAStopInOtherWords` |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
 | [A guided run missed its addressed fault](later-step-changes-earlier-trace.md) | fixed | `GuidedRunTest`, `ArchitectureIT.simulatorDoesNotReadLaterSteps` |
@@ -356,7 +356,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Some parallel operations ran the library on real threads](parallel-streams-run-on-real-threads.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [One partial line made `fleet audit` refuse a log for ever](partial-log-line-blocks-audit.md) | fixed | `AcknowledgementTest.readsRecordsAroundOneThatIsCutAnywhere` |
 | [`check` gave up although one worker had recovered](partial-recovery-ends-check.md) | fixed | `WorkerTimeoutTest.expiresOnlyOnceEachRetryingWorkerHasFailedAgain`, `WorkerFailureTest.reportsOldestFaultOfWorkersThatHoldTasks` |
-| [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.enlargedShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
+| [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.scaledShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
 | [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledTimeoutTest.countsSampledTimeButNotAPause` |
 | [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A coordinator that paused in its commit probe blocked all others](paused-probe-blocks-all-coordinators.md) | fixed | `PostgresLedgerCheck.connectsWhileCoordinatorIsPausedInItsProbe` |
@@ -400,7 +400,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An export that refuses its directories may destroy the previous backup](refused-export-may-destroy-backup.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/refused-export-deletes-previous-backup` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
-| [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.excusedStartFailureDoesNotJudgeTheDisk` |
+| [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.exemptStartFailureDoesNotJudgeTheDisk` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -472,7 +472,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finding named a repair that does not repair it](shifted-schedule-named-as-repair.md) | fixed | `AttributorTest.preemptionThatOnlyShiftsTheScheduleIsNoRepair` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
-| [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExcuseTest.onlyItsRemainderEndsTheExcuseOfAShortWrite` |
+| [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExemptionTest.onlyItsRemainderEndsTheExemptionOfAShortWrite` |
 | [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | fixed | `DamagedSlotRecoveryTest` |
 | [Connections that send nothing use up the file descriptors](silent-connections-bypass-limit.md) | fixed | `NodeListenerTest` |
 | [A slow install of a one-chunk snapshot repeats while writes continue](single-chunk-install-repeats-forever.md) | fixed | `BacklogTest.followerCatchesUpIfBacklogFillsDuringFirstChunk` |
@@ -539,7 +539,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [With `client_min_messages = error`, an unreplicated commit was acknowledged](suppressed-warning-acknowledges-unreplicated-commit.md) | fixed | `PostgresLedgerCheck.failsCommitWhoseWaitForStandbyIsCancelled` |
 | [A suspect copy became the primary, and all members lost commits](suspect-copy-is-promoted-and-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A member cloned twice after an interrupted rewind of a suspect directory](suspect-marker-survives-discard.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
-| [A sweep was inconclusive if a damaged node rightly refused to start](sweep-after-damage-is-inconclusive.md) | fixed | `SweepTotalsTest.excusedRefusalToStartDecidesACrashPoint` |
+| [A sweep was inconclusive if a damaged node rightly refused to start](sweep-after-damage-is-inconclusive.md) | fixed | `SweepTotalsTest.exemptRefusalToStartDecidesACrashPoint` |
 | [A sweep called a crash point correct whose disk was never recovered](sweep-counts-replaced-disk-as-recovery.md) | fixed | `SweepTotalsTest.crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
 | [The deciding case had a resent request only with some seeds](sweep-misses-other-restart-timings.md) | fixed | `DecidingCaseIT.crashInAResentRequestIsSwept` |
@@ -550,7 +550,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
 | [A sweep passed although it checked no recovery](sweep-without-any-recovery-passes.md) | fixed | `SweepTotalsTest.sweepWithOnlyRefusedStartsIsNoPass`, `phaseWithOnlyRefusedStartsIsNoPass` |
 | [Another bug's finding clears a probe's deferred lost entry](symptom-clears-deferred-lost-entry.md) | fixed | `SearchLimitsIT.violationOfAnotherCrashClearsNoDeferredViolation` |
-| [Any I/O error excused an exception that said "resync failed"](sync-failed-substring-excuses-exception.md) | fixed | `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm` |
+| [Any I/O error excused an exception that said "resync failed"](sync-failed-substring-excuses-exception.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
 | [A wrapper from `Collections::synchronizedList` took the real monitor](synchronized-wrapper-by-method-reference.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [System resources came from the checker's class path](system-resource-lookup-misses-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
@@ -636,8 +636,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
 | [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
-| [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress` |
-| [A late stop that does not name its I/O error is reported](late-stop-without-named-error.md) | not a bug | `ExcuseTest.outlivedErrorExcusesNoOtherException` |
+| [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExemptsAStallUnlessTheTargetDeclaresProgress` |
+| [A late stop that does not name its I/O error is reported](late-stop-without-named-error.md) | not a bug | `ExemptionTest.outlivedErrorExemptsNoOtherException` |
 | [Two of three voters wait after one of them restarts](majority-up-but-no-service.md) | not a bug | `RollbackTest.rolledBackVoterLetsNoDeposedLeaderCommitOrRead` |
 | [Release 0.2.0 exited with 3 on a correct library](out-of-memory-error-in-0.2.0.md) | not a bug | none, because the fault is in that release |
 | [A node that leads its term again after a restart gets `two-leaders`](resumed-leader-reported-as-two-leaders.md) | not a bug | `RuleTest` |

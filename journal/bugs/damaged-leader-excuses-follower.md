@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `ClusterRunTest.damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead`
+- Test: `ClusterRunTest.damageOfTheLeaderExemptsAFollowerOnlyOnceItWasRead`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `NightIT.enlargementSkipsAProfileThatCannotBeEnlarged`, `NightIT.enlargementWithoutASuitableProfileIsAUsageError`
+- Test: `NightIT.scalingSkipsAProfileThatCannotBeScaled`, `NightIT.scalingWithoutASuitableProfileIsAUsageError`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `FleetTaskRunnerIT.aStoppedTaskWithEnlargedRunsCanBeRepeated`
+- Test: `FleetTaskRunnerIT.aStoppedTaskWithScaledRunsCanBeRepeated`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `LostDiskVoteTest.excusesASecondVoteOnlyIfTheCandidateMayHaveAPair`
+- Test: `LostDiskVoteTest.exemptsASecondVoteOnlyIfTheCandidateMayHaveAPair`
 
 ## Symptom
 

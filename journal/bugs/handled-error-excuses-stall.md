@@ -2,7 +2,7 @@
 
 - State: not a bug
 - Found by: an independent tester
-- Test: `LivenessCheckTest.ioErrorExcusesAStallUnlessTheTargetDeclaresProgress`
+- Test: `LivenessCheckTest.ioErrorExemptsAStallUnlessTheTargetDeclaresProgress`
 
 ## Symptom
 

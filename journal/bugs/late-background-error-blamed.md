@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: reading the findings of 2,000 runs on SOFAJRaft
-- Test: `ExcuseTest.errorThatIsCaughtAgainExcusesAStopInOtherWords`
+- Test: `ExemptionTest.errorThatIsCaughtAgainExemptsAStopInOtherWords`
 
 ## Symptom
 

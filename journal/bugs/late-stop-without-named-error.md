@@ -2,7 +2,7 @@
 
 - State: not a bug
 - Found by: an independent tester
-- Test: `ExcuseTest.outlivedErrorExcusesNoOtherException`
+- Test: `ExemptionTest.outlivedErrorExemptsNoOtherException`
 
 ## Symptom
 

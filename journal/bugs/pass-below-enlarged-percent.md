@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `RequiredRunsTest.enlargedShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize`
+- Test: `RequiredRunsTest.scaledShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `ExcuseTest.falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm`
+- Test: `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm`
 
 ## Symptom
 

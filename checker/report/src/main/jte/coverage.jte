@@ -5,7 +5,7 @@
 @import io.crashpoint.report.html.GrowthPlot
 @import io.crashpoint.report.terminal.SweepTable
 @import io.crashpoint.scenario.config.Profile
-@import io.crashpoint.scenario.config.Situation
+@import io.crashpoint.scenario.config.CoverageGoal
 @import java.util.*
 @import static io.crashpoint.report.Formats.*
 @import static io.crashpoint.scenario.setting.ValueType.formatName
@@ -41,18 +41,18 @@
   </section>
 @endif
 @template.rules(report.checkCoverage())
-<h2>Situations <span class="note">${Situation.listGoals().size() - report.listUnreachedSituations().size()} of ${Situation.listGoals().size()} reached</span></h2>
+<h2>Situations <span class="note">${CoverageGoal.listGoals().size() - report.listUnreachedGoals().size()} of ${CoverageGoal.listGoals().size()} reached</span></h2>
 <section id="situations">
-  @for(Situation situation : Situation.listGoals())
-    !{long count = totals.getReachCount(situation);}
-    !{long minimum = TotalsChecks.computeMinimum(report.campaign().config(), totals, situation);}
-    <div class="${count < minimum ? "required" : count == 0 ? "unreached" : "reached"}">${formatName(situation)}
+  @for(CoverageGoal goal : CoverageGoal.listGoals())
+    !{long count = totals.getReachCount(goal);}
+    !{long minimum = TotalsChecks.computeMinimum(report.campaign().config(), totals, goal);}
+    <div class="${count < minimum ? "required" : count == 0 ? "unreached" : "reached"}">${formatName(goal)}
       <b>${count == 0 ? "never reached" : formatCount(count, "run")}@if(minimum > 0) <span class="note">${formatNumber(minimum)} required</span>@endif</b>
       @if(count > 0)<span class="share" style="width: ${100 * count / totals.getCompletedCount()}%"></span>@endif</div>
   @endfor
 </section>
-@if(!report.describeExcuses().isEmpty())
-  <p class="note">Excuses: ${String.join(", ", report.describeExcuses())}.</p>
+@if(!report.describeExemptions().isEmpty())
+  <p class="note">Excuses: ${String.join(", ", report.describeExemptions())}.</p>
 @endif
 @if(report.uncoveredSites() != null)
   <h2>Library coverage</h2>

@@ -86,7 +86,7 @@ class ExitStatusIT {
 
   @ParameterizedTest
   @CsvSource({"situations, 3", "supported_situations, 0"})
-  void undeclaredCapabilityExemptsOnlyASupportedSituation(String key, int expectedStatus)
+  void undeclaredCapabilityExemptsOnlyASupportedGoal(String key, int expectedStatus)
       throws IOException {
     Launcher launcher = new Launcher(directory);
     Path config =

@@ -166,9 +166,9 @@ class FleetTaskRunnerIT {
   }
 
   @Test
-  void aStoppedTaskWithEnlargedRunsCanBeRepeated() throws Exception {
+  void aStoppedTaskWithScaledRunsCanBeRepeated() throws Exception {
     try (FleetTaskRunner runner = openRunner("search: {enlarged_percent: 25, probes: 0}\n")) {
-      // In most tasks, a run count of 3 would move an enlarged run to another index.
+      // In most tasks, a run count of 3 would move a scaled run to another index.
       for (long number = 1; number <= 2; number++) {
         Task task = new Task(stored.task().id() + number, stored.task().input());
         RecordingContext context = new RecordingContext();

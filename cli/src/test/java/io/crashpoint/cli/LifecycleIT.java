@@ -15,7 +15,7 @@ class LifecycleIT {
   @TempDir Path directory;
 
   @Test
-  void scriptedOperationsCompleteAndReachTheirSituations() throws IOException {
+  void scriptedOperationsCompleteAndReachTheirGoals() throws IOException {
     Launcher launcher = new Launcher(directory);
     launcher.writeFile(
         "scripts.yaml",

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks what a night adds to a campaign: enlarged runs, library coverage and a corpus. */
+/** Checks what a night adds to a campaign: scaled runs, library coverage and a corpus. */
 @Tag("long")
 class NightIT {
   @TempDir Path directory;
@@ -127,7 +127,7 @@ class NightIT {
   }
 
   @Test
-  void enlargementSkipsAProfileThatCannotBeEnlarged() throws IOException {
+  void scalingSkipsAProfileThatCannotBeScaled() throws IOException {
     JsonNode summary =
         checkCampaign(
             """
@@ -141,7 +141,7 @@ class NightIT {
   }
 
   @Test
-  void enlargementWithoutASuitableProfileIsAUsageError() throws IOException {
+  void scalingWithoutASuitableProfileIsAUsageError() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path config =
         launcher.writeFile(

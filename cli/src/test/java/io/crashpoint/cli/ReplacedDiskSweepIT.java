@@ -71,7 +71,7 @@ class ReplacedDiskSweepIT {
     "15ms, false, torn-tail-treated-as-fatal",
     "38ms, true, unseen/torn-tail-repair-not-atomic"
   })
-  void excusedStartFailureDoesNotJudgeTheDisk(String delay, boolean recovery, String mutant)
+  void exemptStartFailureDoesNotJudgeTheDisk(String delay, boolean recovery, String mutant)
       throws IOException {
     Files.writeString(
         directory.resolve("sweep.yaml"),
@@ -94,7 +94,7 @@ class ReplacedDiskSweepIT {
   }
 
   @Test
-  void refusalOfADamagedDiskIsExcused() throws IOException {
+  void refusalOfADamagedDiskIsExempt() throws IOException {
     Files.writeString(
         directory.resolve("sweep.yaml"),
         """

@@ -46,7 +46,7 @@ class ServiceWorkloadIT {
     assertThat(outcome.statistics().getPreconditions())
         .contains(
             Precondition.WORKLOAD_RESULT, Precondition.WORKLOAD_QUERY, Precondition.WORKLOAD_RETRY);
-    assertThat(outcome.statistics().getWorkloadSituations()).contains("stock/duplicate");
+    assertThat(outcome.statistics().getWorkloadGoals()).contains("stock/duplicate");
   }
 
   /** Each restart has a chance of about one half to precede a retry. */
@@ -204,7 +204,7 @@ class ServiceWorkloadIT {
 
   @ParameterizedTest
   @CsvSource({"Stock/Duplicate, 0", "stock/absent, 3", "other/duplicate, 3", "duplicate, 2"})
-  void requiredSituationMustBeReached(String name, int expectedStatus) throws IOException {
+  void requiredGoalMustBeReached(String name, int expectedStatus) throws IOException {
     STOCK.buildTarget(directory, "raft", FIX);
 
     checkCampaign("require: {workload_situations: [" + name + "]}").assertStatus(expectedStatus);

@@ -168,7 +168,7 @@ class ValidateCommandTest {
   }
 
   @Test
-  void isInconclusiveWhenOnlyAnUnknownDiskOriginExcusesALoss() throws IOException {
+  void isInconclusiveWhenOnlyAnUnknownDiskOriginExemptsALoss() throws IOException {
     writeTrace(List.of());
     editTrace("retained", "unknown");
     assertThat(runValidate("--json")).isEqualTo(ExitStatus.UNDECIDED);

@@ -36,7 +36,7 @@ class ClassPathBundleTest {
   }
 
   @Test
-  void profileSelectsAWorkloadWhoseSituationIsRequired() throws Exception {
+  void profileSelectsAWorkloadWhoseGoalIsRequired() throws Exception {
     String className = "com.example.stock.StockWorkload";
     String campaign =
         "{runs: 2, strategy: random, traffic: {workload: %s}, steps: [{write: 60}, {crash: B}],"

@@ -12,7 +12,7 @@ import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.Tracking;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * @param includes further campaigns, by the name that the configuration gives them
  * @param baseline null without a baseline directory and saved findings
  * @param gate null unless the findings are compared with an old build
- * @param exemptSituations those that the target's declarations rule out
+ * @param exemptGoals those that the target's declarations rule out
  * @param timeLimitNanos bounds the campaign's own search, unless it is {@link #NO_TIME_LIMIT}
  * @param startTimeMillis decides which mutes have expired
  */
@@ -45,7 +45,7 @@ public record CampaignInputs(
     @Nullable Baseline baseline,
     @Nullable Gate gate,
     Tracking tracking,
-    List<Situation> exemptSituations,
+    List<CoverageGoal> exemptGoals,
     boolean failFast,
     long timeLimitNanos,
     long startTimeMillis,
@@ -116,7 +116,7 @@ public record CampaignInputs(
         otherBaseline,
         otherGate,
         tracking,
-        exemptSituations,
+        exemptGoals,
         failFast,
         timeLimitNanos,
         startTimeMillis,

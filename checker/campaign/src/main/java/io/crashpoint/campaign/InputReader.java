@@ -112,7 +112,7 @@ public final class InputReader {
         baseline == null
             ? new Tracking(History.EMPTY, List.of(), bugs)
             : HistoryFile.readTracking(baseline, bugs),
-        UnsupportedSituations.listSituations(
+        UnsupportedGoals.listGoals(
             build.target().getTarget().getProtocolProfile(),
             build.target().getTarget().getCapabilities()),
         request.failFast(),

@@ -25,7 +25,7 @@ public record Feature(Kind kind, long hash) {
     /** The same for a probe's violation that its run repeated in the whole cluster. */
     REPEATED_VIOLATION,
 
-    /** A situation, or a class of recovered state, that a run of the corpus reaches. */
+    /** A coverage goal, or a class of recovered state, that a run of the corpus reaches. */
     CORPUS_COVERAGE,
     /** What was done at a branch, handler or storage call of the library. */
     LIBRARY_SITE,

@@ -3,7 +3,7 @@ package io.crashpoint.explorer;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.coverage.Precondition;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.finding.RunFinding;
@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param findings the causes of {@code violation}, and of those that the run or its probes showed
  *     before
  * @param message the cause of an inconclusive or error verdict
- * @param situations the {@link Situation#getBit} of each situation reached
- * @param workloadSituations those that the workload defines, as WORKLOAD/SITUATION
+ * @param goals the {@link CoverageGoal#getBit} of each coverage goal reached
+ * @param workloadGoals those that the workload defines, as WORKLOAD/SITUATION
  * @param preconditions those of the checks that the run reached
  * @param probedKeys the {@link Feature#toKey} of each feature that it added
  * @param recovery set only in a sweep
@@ -38,8 +38,8 @@ public record RunResult(
     String findingId,
     List<RunFinding> findings,
     String message,
-    long situations,
-    Set<String> workloadSituations,
+    long goals,
+    Set<String> workloadGoals,
     Set<Precondition> preconditions,
     CrashPointCounts crashPoints,
     long[] probedKeys,
@@ -84,7 +84,7 @@ public record RunResult(
       traceDigest,
       eventCount,
       findingId.hashCode(),
-      situations,
+      goals,
       crashPoints.probed(),
       corpusCandidates.size()
     };

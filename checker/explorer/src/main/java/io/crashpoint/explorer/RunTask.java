@@ -10,8 +10,8 @@ import io.crashpoint.scenario.seed.Schedule;
  *     fresh seed
  */
 public record RunTask(long runId, Schedule schedule, long originClassHash) {
-  /** Returns whether the run is enlarged without a small run, so that its executor chooses one. */
-  public boolean isFreshEnlargement() {
-    return schedule.enlarged() && originClassHash == 0;
+  /** Returns whether the run is scaled without a small run, so that its executor chooses one. */
+  public boolean isFreshScaling() {
+    return schedule.scaled() && originClassHash == 0;
   }
 }

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.explorer.workload.ListWorkload;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
@@ -37,7 +37,7 @@ class ClusterRunTest {
 
   @ParameterizedTest
   @CsvSource({"false, VIOLATION", "true, PASS"})
-  void damageOfTheLeaderExcusesAFollowerOnlyOnceItWasRead(boolean readsFiles, Verdict expected) {
+  void damageOfTheLeaderExemptsAFollowerOnlyOnceItWasRead(boolean readsFiles, Verdict expected) {
     LoadedTarget target =
         CORRECT.withTarget(
             new ForwardingTarget(CORRECT.getTarget()) {
@@ -105,7 +105,7 @@ class ClusterRunTest {
             target,
             "steps: [{elect: A}, {write: 3}, {catch_up: B}, {snapshot: B}, {crash: {nodes: B, kind: process-kill}}]");
 
-    assertThat(outcome.statistics().getSituations() & Situation.RECOVERY_FROM_SNAPSHOT.getBit())
+    assertThat(outcome.statistics().getGoals() & CoverageGoal.RECOVERY_FROM_SNAPSHOT.getBit())
         .isNotZero();
   }
 

@@ -32,7 +32,7 @@ public final class TestResults {
         FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
   }
 
-  /** Returns a result that reached every situation. */
+  /** Returns a result that reached every coverage goal. */
   public static RunResult createResult(
       RunTask task, Verdict verdict, List<Feature> features, List<CorpusCandidate> candidates) {
     return createResult(task, verdict, features, candidates, 1);
@@ -56,7 +56,7 @@ public final class TestResults {
       boolean fullSize) {
     return new RunResult(
         task.runId(),
-        task.isFreshEnlargement()
+        task.isFreshScaling()
             ? new SeedToken(0, 0, task.schedule()).toString()
             : "seed" + task.runId(),
         verdict,

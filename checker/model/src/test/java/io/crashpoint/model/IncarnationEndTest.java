@@ -92,7 +92,7 @@ class IncarnationEndTest {
 
   @ParameterizedTest
   @CsvSource({"REPLACED,PASS", "UNKNOWN,INCONCLUSIVE"})
-  void excusesARefusedStartOnlyOnADiskThatIsKnownToBeReplaced(
+  void exemptsARefusedStartOnlyOnADiskThatIsKnownToBeReplaced(
       Event.DiskOrigin origin, String expected) {
     assertOutcome(
         createCluster()

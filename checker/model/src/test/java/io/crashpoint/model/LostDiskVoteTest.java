@@ -72,7 +72,7 @@ class LostDiskVoteTest {
     "LOG,BY_COORDINATOR,true",
     "LOG,BY_COORDINATOR,false"
   })
-  void excusesASecondVoteOnlyIfTheCandidateMayHaveAPair(
+  void exemptsASecondVoteOnlyIfTheCandidateMayHaveAPair(
       ClaimLevel level, ProtocolProfile.LeaderElection election, boolean candidateHasChange) {
     ProtocolProfile profile =
         ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(level).withLeaderElection(election);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** One missing event excuses no more than one event can. */
+/** One missing event exempts no more than one event can. */
 class SingleGapTest {
   /** B's message needs a stored vote, and its acknowledgement needs a sync. */
   @ParameterizedTest

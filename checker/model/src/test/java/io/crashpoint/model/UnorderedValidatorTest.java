@@ -249,7 +249,7 @@ class UnorderedValidatorTest {
 
   @ParameterizedTest
   @CsvSource({"true,PARTIAL_PASS", "false,INCONCLUSIVE"})
-  void excusesALostUncommittedEntryOnlyByAConflictingLeader(boolean conflicting, Verdict expected) {
+  void exemptsALostUncommittedEntryOnlyByAConflictingLeader(boolean conflicting, Verdict expected) {
     Script script = Script.createCluster().proposeCommand(A).syncLog(A);
     if (conflicting) {
       script.electLeader(B, 2, C).deliverLeaderMessage(B, A, Kind.HEARTBEAT, 0);

@@ -5,9 +5,9 @@ import io.crashpoint.explorer.feedback.UncoveredSites;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.config.Mute;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
 import java.time.Instant;
@@ -320,9 +320,9 @@ public record CampaignReport(
                     - checkCoverage.listRows(CoverageTable.State.COVERED).size(),
                 checkCoverage.rows().size()));
     phrases.add(
-        listUnreachedSituations().size()
+        listUnreachedGoals().size()
             + " of "
-            + Situation.listGoals().size()
+            + CoverageGoal.listGoals().size()
             + " situations never reached");
     if (uncoveredSites != null) {
       uncoveredSites
@@ -339,23 +339,23 @@ public record CampaignReport(
     return phrases;
   }
 
-  /** Returns the names of the situations that no run reached. */
-  public List<String> listUnreachedSituations() {
-    return Situation.listGoals().stream()
-        .filter(situation -> totals.getReachCount(situation) == 0)
+  /** Returns the names of the coverage goals that no run reached. */
+  public List<String> listUnreachedGoals() {
+    return CoverageGoal.listGoals().stream()
+        .filter(goal -> totals.getReachCount(goal) == 0)
         .map(ValueType::formatName)
         .toList();
   }
 
-  /** Returns, for each kind of excuse that was used, its name and the number of such runs. */
-  public List<String> describeExcuses() {
-    return Arrays.stream(Situation.values())
-        .filter(situation -> situation.isExcuse() && totals.getReachCount(situation) > 0)
+  /** Returns, for each kind of exemption that was used, its name and the number of such runs. */
+  public List<String> describeExemptions() {
+    return Arrays.stream(CoverageGoal.values())
+        .filter(goal -> goal.isExemption() && totals.getReachCount(goal) > 0)
         .map(
-            situation ->
-                ValueType.formatName(situation)
+            goal ->
+                ValueType.formatName(goal)
                     + " in "
-                    + Formats.formatCount(totals.getReachCount(situation), "run"))
+                    + Formats.formatCount(totals.getReachCount(goal), "run"))
         .toList();
   }
 }

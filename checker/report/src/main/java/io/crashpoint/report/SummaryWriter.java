@@ -10,7 +10,7 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.explorer.plan.GeneratorTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
@@ -111,8 +111,8 @@ public final class SummaryWriter {
         .put("event_count", totals.getEventCount())
         .put("recovered_state_count", totals.getRecoveredStateCount());
     ObjectNode reached = summary.putObject("situations");
-    for (Situation situation : Situation.values()) {
-      reached.put(ValueType.formatName(situation), totals.getReachCount(situation));
+    for (CoverageGoal goal : CoverageGoal.values()) {
+      reached.put(ValueType.formatName(goal), totals.getReachCount(goal));
     }
     writeCheckCoverage(summary.putArray("rule_checks"), report.checkCoverage());
     UncoveredSites sites = report.uncoveredSites();

@@ -3,8 +3,8 @@ package io.crashpoint.report;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.config.Policy;
-import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.ValueType;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class TotalsChecks {
                   + Formats.formatNumber(fullSizeCount)
                   + " required"));
     }
-    List<ReachCount> required = listRequiredSituations(config, totals);
+    List<ReachCount> required = listRequiredGoals(config, totals);
     int requiredCount = required.size();
     List<String> missing =
         required.stream()
@@ -55,19 +55,18 @@ public final class TotalsChecks {
     }
   }
 
-  private static List<ReachCount> listRequiredSituations(
-      CampaignConfig config, CampaignTotals totals) {
+  private static List<ReachCount> listRequiredGoals(CampaignConfig config, CampaignTotals totals) {
     List<ReachCount> counts = new ArrayList<>();
-    for (Situation situation : Situation.values()) {
+    for (CoverageGoal goal : CoverageGoal.values()) {
       counts.add(
           new ReachCount(
-              ValueType.formatName(situation),
-              totals.getReachCount(situation),
-              computeMinimum(config, totals, situation)));
+              ValueType.formatName(goal),
+              totals.getReachCount(goal),
+              computeMinimum(config, totals, goal)));
     }
     config
         .policy()
-        .workloadSituations()
+        .workloadGoals()
         .forEach(
             (name, minimum) ->
                 counts.add(
@@ -78,12 +77,12 @@ public final class TotalsChecks {
     return counts.stream().filter(count -> count.minimum() > 0).toList();
   }
 
-  /** Returns the number of runs that must have reached {@code situation}. */
+  /** Returns the number of runs that must have reached {@code goal}. */
   public static long computeMinimum(
-      CampaignConfig config, CampaignTotals totals, Situation situation) {
-    Policy.Minimum minimum = config.policy().situations().get(situation);
-    if (minimum == null && !totals.isExempt(situation)) {
-      minimum = config.policy().supportedSituations().get(situation);
+      CampaignConfig config, CampaignTotals totals, CoverageGoal goal) {
+    Policy.Minimum minimum = config.policy().goals().get(goal);
+    if (minimum == null && !totals.isExempt(goal)) {
+      minimum = config.policy().supportedGoals().get(goal);
     }
     return minimum == null ? 0 : minimum.computeRunCount(totals.getCompletedCount());
   }

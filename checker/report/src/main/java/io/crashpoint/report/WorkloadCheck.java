@@ -2,8 +2,8 @@ package io.crashpoint.report;
 
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Action;
 import io.crashpoint.scenario.step.Step;
@@ -18,13 +18,13 @@ import java.util.stream.IntStream;
  * liveness check add a few writes to every run.
  */
 final class WorkloadCheck {
-  private static final List<Situation> STORAGE_FAULTS =
+  private static final List<CoverageGoal> STORAGE_FAULTS =
       List.of(
-          Situation.PROCESS_KILL,
-          Situation.POWER_LOSS,
-          Situation.IO_ERROR,
-          Situation.LOST_DISK,
-          Situation.DISK_ROLLBACK);
+          CoverageGoal.PROCESS_KILL,
+          CoverageGoal.POWER_LOSS,
+          CoverageGoal.IO_ERROR,
+          CoverageGoal.LOST_DISK,
+          CoverageGoal.DISK_ROLLBACK);
 
   /** The steps that do only what every run does. */
   private static final Set<Action> IDLE_ACTIONS = Set.of(Action.ELECT, Action.WAIT, Action.SETTLE);

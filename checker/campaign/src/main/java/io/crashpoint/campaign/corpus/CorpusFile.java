@@ -109,7 +109,7 @@ public final class CorpusFile {
       for (TaskPlanner planner = new TaskPlanner(counted, task); planner.hasNextRun(); ) {
         Schedule schedule = planner.planNextRun().schedule();
         Profile profile = config.profiles().get(schedule.profileIndex());
-        if (profile.isGenerated() && !profile.isFullSize() && !schedule.enlarged()) {
+        if (profile.isGenerated() && !profile.isFullSize() && !schedule.scaled()) {
           schedules.add(schedule);
         }
       }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The earlier findings of a campaign. They label its findings, and never excuse a violation.
+ * The earlier findings of a campaign. They label its findings, and never exempt a violation.
  *
  * @param findings those of the baseline directory, then the saved ones
  * @param changedMethods the methods with a line that the baseline's build did not have

@@ -99,7 +99,7 @@ public final class ScenarioVariants {
     return variantCount;
   }
 
-  /** Describes the first stall of a variant that is neither a violation nor excused, if any. */
+  /** Describes the first stall of a variant that is neither a violation nor exempted, if any. */
   @Nullable String getUndecidedStall() {
     return undecidedStall;
   }

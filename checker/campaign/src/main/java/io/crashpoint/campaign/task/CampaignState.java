@@ -318,7 +318,7 @@ public final class CampaignState {
     int index = searches.size();
     SearchPlan plan = new SearchPlan();
     searches.add(plan);
-    inputs.exemptSituations().forEach(plan.getTotals()::exemptSituation);
+    inputs.exemptGoals().forEach(plan.getTotals()::exemptGoal);
     plan.startSearch(inputs.getSearchConfig(index))
         .forEach(task -> addTask(new CampaignTask.Search(index, task), tasks));
   }

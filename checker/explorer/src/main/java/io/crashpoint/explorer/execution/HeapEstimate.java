@@ -24,7 +24,7 @@ public record HeapEstimate(long runBytes) {
         config.profiles().stream()
             .flatMap(profile -> profile.getChoices(ClusterSettings.SNAPSHOT_BYTES).stream())
             .reduce(
-                config.getLong(Option.ENLARGED_PERCENT) > 0
+                config.getLong(Option.SCALED_PERCENT) > 0
                     ? 2 * Settings.FULL_SIZE_SNAPSHOT_BYTES
                     : 0,
                 Math::max);

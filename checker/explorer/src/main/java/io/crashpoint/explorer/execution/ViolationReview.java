@@ -76,7 +76,7 @@ final class ViolationReview {
       ConfirmationRun.Result explicit =
           ConfirmationRun.confirmViolation(
               target, factory, violation, scheduleOfViolation.apply(violation), scheduleListener);
-      if (explicit.excused()) {
+      if (explicit.exempt()) {
         features.removeIf(violation.createContextFeature()::equals); // Another run decides it.
         continue;
       }

@@ -1,4 +1,4 @@
-/** Observes what a run reaches, for its enlargement and for the report of library coverage. */
+/** Observes what a run reaches, for its scaling and for the report of library coverage. */
 @NullMarked
 package io.crashpoint.explorer.feedback;
 

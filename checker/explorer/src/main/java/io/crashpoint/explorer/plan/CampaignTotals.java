@@ -6,8 +6,8 @@ import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.config.CampaignConfig;
-import io.crashpoint.scenario.config.ImpliedSituations;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
+import io.crashpoint.scenario.config.ImpliedGoals;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.util.ArrayList;
@@ -52,9 +52,9 @@ public final class CampaignTotals {
   private final StateSample stateSample = new StateSample();
   private final RunSample runSample = new RunSample();
   private final long[] verdictCounts = new long[Verdict.values().length];
-  private final long[] situationCounts = new long[Situation.values().length];
+  private final long[] goalCounts = new long[CoverageGoal.values().length];
   private final long[] preconditionCounts = new long[Precondition.values().length];
-  private final Map<String, Long> workloadSituationCounts = new TreeMap<>();
+  private final Map<String, Long> workloadGoalCounts = new TreeMap<>();
   private final Map<Integer, Long> profileRunCounts = new TreeMap<>();
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final GeneratorTotals generators = new GeneratorTotals();
@@ -62,7 +62,7 @@ public final class CampaignTotals {
   private final DeferredViolations deferredViolations = new DeferredViolations();
   private List<UndecidedRun> undecidedExamples = List.of();
   private final List<GrowthPoint> growth = new ArrayList<>();
-  private final Set<Situation> exemptSituations = new TreeSet<>();
+  private final Set<CoverageGoal> exemptGoals = new TreeSet<>();
   private List<String> shortfalls = List.of("the search has not ended");
   private CrashPointCounts crashPoints = CrashPointCounts.ZERO;
   private long digest;
@@ -87,8 +87,8 @@ public final class CampaignTotals {
     eventCount += result.eventCount();
     runCpuNanos += result.cpuNanos();
     crashPoints = crashPoints.addCounts(result.crashPoints());
-    for (int index = 0; index < situationCounts.length; index++) {
-      situationCounts[index] += result.situations() >>> index & 1;
+    for (int index = 0; index < goalCounts.length; index++) {
+      goalCounts[index] += result.goals() >>> index & 1;
     }
     result.preconditions().forEach(precondition -> preconditionCounts[precondition.ordinal()]++);
     if (result.violation() == null && result.verdict() != Verdict.PASS) {
@@ -102,9 +102,9 @@ public final class CampaignTotals {
   void addResult(CampaignConfig config, RunTask task, RunResult result, boolean productive) {
     addResult(result);
     profileRunCounts.merge(task.schedule().profileIndex(), 1L, Long::sum);
-    result.workloadSituations().stream()
-        .filter(name -> config.policy().workloadSituations().containsKey(name))
-        .forEach(name -> workloadSituationCounts.merge(name, 1L, Long::sum));
+    result.workloadGoals().stream()
+        .filter(name -> config.policy().workloadGoals().containsKey(name))
+        .forEach(name -> workloadGoalCounts.merge(name, 1L, Long::sum));
     maskedCount += task.schedule().masks().isEmpty() ? 0 : 1;
     guidedCount += task.originClassHash() == 0 ? 0 : 1;
     productiveRunCount += productive ? 1 : 0;
@@ -129,13 +129,13 @@ public final class CampaignTotals {
     runCpuNanos += task.runCpuNanos;
     crashPoints = crashPoints.addCounts(task.crashPoints);
     Arrays.setAll(verdictCounts, index -> verdictCounts[index] + task.verdictCounts[index]);
-    Arrays.setAll(situationCounts, index -> situationCounts[index] + task.situationCounts[index]);
+    Arrays.setAll(goalCounts, index -> goalCounts[index] + task.goalCounts[index]);
     Arrays.setAll(
         preconditionCounts, index -> preconditionCounts[index] + task.preconditionCounts[index]);
     task.profileRunCounts.forEach(
         (index, count) -> profileRunCounts.merge(index, count, Long::sum));
-    task.workloadSituationCounts.forEach(
-        (name, count) -> workloadSituationCounts.merge(name, count, Long::sum));
+    task.workloadGoalCounts.forEach(
+        (name, count) -> workloadGoalCounts.merge(name, count, Long::sum));
     deferredViolations.addViolations(task.deferredViolations);
     sweep.addTotals(task.sweep);
     stateSample.addSample(task.stateSample);
@@ -191,13 +191,13 @@ public final class CampaignTotals {
             .toList();
   }
 
-  /** Keeps the settings from requiring {@code situation}; {@code require.situations} still can. */
-  public void exemptSituation(Situation situation) {
-    exemptSituations.add(situation);
+  /** Keeps the settings from requiring {@code goal}; {@code require.situations} still can. */
+  public void exemptGoal(CoverageGoal goal) {
+    exemptGoals.add(goal);
   }
 
-  public boolean isExempt(Situation situation) {
-    return exemptSituations.contains(situation);
+  public boolean isExempt(CoverageGoal goal) {
+    return exemptGoals.contains(goal);
   }
 
   /**
@@ -224,10 +224,10 @@ public final class CampaignTotals {
     shortfalls.addAll(deferredViolations.listShortfalls());
     double freshShare = 1 - (double) guidedCount / Math.max(1, completedCount);
     shortfalls.addAll(
-        ImpliedSituations.listMissingSituations(
+        ImpliedGoals.listMissingGoals(
             config,
             index -> freshShare * getProfileRunCount(index),
-            situation -> exemptSituations.contains(situation) ? 1 : getReachCount(situation)));
+            goal -> exemptGoals.contains(goal) ? 1 : getReachCount(goal)));
   }
 
   private List<String> listMissingScenarios(CampaignConfig config) {
@@ -308,14 +308,16 @@ public final class CampaignTotals {
     return verdictCounts[verdict.ordinal()];
   }
 
-  /** Returns the number of runs that reached {@code situation}. */
-  public long getReachCount(Situation situation) {
-    return situationCounts[situation.ordinal()];
+  /** Returns the number of runs that reached {@code goal}. */
+  public long getReachCount(CoverageGoal goal) {
+    return goalCounts[goal.ordinal()];
   }
 
-  /** Returns the number of runs that reached a workload's situation that the policy requires. */
+  /**
+   * Returns the number of runs that reached a workload's coverage goal that the policy requires.
+   */
   public long getWorkloadReachCount(String name) {
-    return workloadSituationCounts.getOrDefault(name, 0L);
+    return workloadGoalCounts.getOrDefault(name, 0L);
   }
 
   /** Returns the number of runs that reached {@code precondition}. */

@@ -5,8 +5,8 @@ import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.config.Profile;
-import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,8 +15,8 @@ import java.util.stream.LongStream;
 
 /**
  * The passing small runs that together reach a campaign's coverage: each was the first in a
- * situation, at a site of the library, or with a class of recovered state. A later campaign starts
- * with them.
+ * coverage goal, at a site of the library, or with a class of recovered state. A later campaign
+ * starts with them.
  */
 public final class Corpus {
   public static final int MAX_SEED_COUNT = 2_000;
@@ -28,21 +28,21 @@ public final class Corpus {
     return result.verdict() == Verdict.PASS
         && profile.isGenerated()
         && !profile.isFullSize()
-        && !task.schedule().enlarged()
+        && !task.schedule().scaled()
         && !config.isSweep();
   }
 
-  /** Returns a key for each situation and each class of recovered state of {@code result}. */
+  /** Returns a key for each coverage goal and each class of recovered state of {@code result}. */
   static LongStream listKeys(RunResult result) {
-    LongStream situations =
-        Arrays.stream(Situation.values())
-            .filter(situation -> (result.situations() & situation.getBit()) != 0)
-            .mapToLong(situation -> Digests.combine(situation.ordinal(), 0));
+    LongStream goals =
+        Arrays.stream(CoverageGoal.values())
+            .filter(goal -> (result.goals() & goal.getBit()) != 0)
+            .mapToLong(goal -> Digests.combine(goal.ordinal(), 0));
     LongStream classes =
         result.corpusCandidates().stream()
             .filter(candidate -> candidate.fault().effect().kind().isCrash())
             .mapToLong(candidate -> candidate.stateKey().classHash());
-    return LongStream.concat(situations, classes)
+    return LongStream.concat(goals, classes)
         .map(hash -> new Feature(Feature.Kind.CORPUS_COVERAGE, hash).toKey());
   }
 

@@ -36,7 +36,7 @@ final class ProfileQueue {
   /** Any value but 0, which marks a fresh seed. */
   private static final long REQUIRED_CLASS_HASH = 1;
 
-  /** The class of an enlarged run, or of one from the baseline. */
+  /** The class of a scaled run, or of one from the baseline. */
   static final long DERIVED_CLASS_HASH = 2;
 
   private final CampaignConfig config;
@@ -149,11 +149,11 @@ final class ProfileQueue {
   }
 
   /**
-   * Returns an enlarged run without a small one. Its executor looks for a suitable seed, starting
-   * at this run's.
+   * Returns a scaled run without a small one. Its executor looks for a suitable seed, starting at
+   * this run's.
    */
-  PlannedRun createEnlargedRun() {
-    return new PlannedRun(createSchedule(Generator.PLAIN).withEnlargement(), 0);
+  PlannedRun createScaledRun() {
+    return new PlannedRun(createSchedule(Generator.PLAIN).withScaling(), 0);
   }
 
   /** Its 49 bits are 7 bytes of a printed seed. */

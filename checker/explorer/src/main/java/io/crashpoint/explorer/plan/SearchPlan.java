@@ -49,7 +49,7 @@ public final class SearchPlan {
   /** Tasks of given runs grow to this size, by one run for each this many in the campaign. */
   private static final int MAX_GIVEN_RUN_COUNT = 64;
 
-  /** A profile with a smaller share of the runs may get none, as enlarged runs replace some. */
+  /** A profile with a smaller share of the runs may get none, as scaled runs replace some. */
   private static final int MIN_ENSURED_RUN_COUNT = 10;
 
   private static final long SERIES_TASK_CPU_NANOS = Duration.ofSeconds(10).toNanos();
@@ -57,8 +57,8 @@ public final class SearchPlan {
   /** The id of the first run that is listed beside a series, whose own run ids start at 0. */
   private static final long FIRST_RUN_ID_BESIDE_SERIES = 1_000_000_000_000_000L;
 
-  /** The enlarged share of runs until the required full-size runs are made. */
-  private static final int FIRST_ENLARGED_PERCENT = 25;
+  /** The scaled share of runs until the required full-size runs are made. */
+  private static final int FIRST_SCALED_PERCENT = 25;
 
   private static final long MAX_FULLY_LISTED_RUN_COUNT = 1_000_000;
   private static final int MIN_ERROR_COUNT_TO_STOP = 16;
@@ -83,8 +83,8 @@ public final class SearchPlan {
    */
   private long followUpTaskCount;
 
-  /** The planned run count after the last task with {@link #FIRST_ENLARGED_PERCENT}. */
-  private long enlargingRunCount;
+  /** The planned run count after the last task with {@link #FIRST_SCALED_PERCENT}. */
+  private long scalingRunCount;
 
   private boolean stopped;
   private boolean followUpsDropped;
@@ -298,7 +298,7 @@ public final class SearchPlan {
         Math.min(
             MAX_OPEN_TASK_COUNT, FIRST_TASK_COUNT + OPEN_TASKS_PER_MERGED_TASK * mergedTaskCount);
     long runCount = config.getLong(Option.RUNS);
-    // A guided or enlarged run follows a small run of its own task.
+    // A guided or scaled run follows a small run of its own task.
     int minSize = config.profiles().stream().allMatch(Profile::isFullSize) ? 1 : MIN_TASK_RUN_COUNT;
     while (taskCount < mergedTaskCount + openCount && plannedRunCount < runCount) {
       long remainingCount = runCount - plannedRunCount;
@@ -319,8 +319,8 @@ public final class SearchPlan {
     long firstRunId = plannedRunCount + (hasSeries(config) ? FIRST_RUN_ID_BESIDE_SERIES : 0);
     SearchTask task = createTask(config, taskCount++, firstRunId, runCount, givenRuns);
     plannedRunCount += runCount;
-    if (task.enlargedPercent() == FIRST_ENLARGED_PERCENT && givenRuns.isEmpty()) {
-      enlargingRunCount = plannedRunCount;
+    if (task.scaledPercent() == FIRST_SCALED_PERCENT && givenRuns.isEmpty()) {
+      scalingRunCount = plannedRunCount;
     }
     return task;
   }
@@ -335,10 +335,10 @@ public final class SearchPlan {
         config.computeRequiredFullSizeCount(
                 Math.max(config.getRequiredRunCount(), totals.getCompletedCount()))
             - totals.getFullSizeCount();
-    // Not every enlarged run reaches full size, so the open ones count half.
+    // Not every scaled run reaches full size, so the open ones count half.
     long expectedFullSizeCount =
-        Math.max(0, enlargingRunCount - totals.getCompletedCount()) * FIRST_ENLARGED_PERCENT / 200;
-    long enlargedPercent = config.getLong(Option.ENLARGED_PERCENT);
+        Math.max(0, scalingRunCount - totals.getCompletedCount()) * FIRST_SCALED_PERCENT / 200;
+    long scaledPercent = config.getLong(Option.SCALED_PERCENT);
     SearchTask.Listing listing = SearchTask.Listing.ALL;
     if (Math.max(plannedRunCount, totals.getCompletedCount()) >= MAX_FULLY_LISTED_RUN_COUNT) {
       listing =
@@ -350,9 +350,9 @@ public final class SearchPlan {
         (int) runCount,
         givenRuns,
         features.getSnapshot(totals),
-        enlargedPercent > 0 && missingFullSizeCount > expectedFullSizeCount
-            ? FIRST_ENLARGED_PERCENT
-            : enlargedPercent,
+        scaledPercent > 0 && missingFullSizeCount > expectedFullSizeCount
+            ? FIRST_SCALED_PERCENT
+            : scaledPercent,
         listing,
         totals.getStateSample().getMaxKey(),
         totals.getRunSample().getMaxHash(config.policy().repeatedRunCount()));

@@ -10,7 +10,7 @@ import java.util.List;
  * @param index counts the tasks that a {@link SearchPlan} listed; {@link #SERIES_INDEX} otherwise
  * @param runCount how many runs it makes, {@code givenRuns} included
  * @param givenRuns its first runs; it chooses the others itself
- * @param enlargedPercent the share of its runs that repeat a small run at full size
+ * @param scaledPercent the share of its runs that repeat a small run at full size
  * @param maxStateKey it reports the recovered states up to this key; see {@link StateSample}
  * @param maxRunHash it reports the runs up to this hash; see {@link RunSample}
  */
@@ -20,7 +20,7 @@ public record SearchTask(
     int runCount,
     List<PlannedRun> givenRuns,
     SearchSnapshot snapshot,
-    long enlargedPercent,
+    long scaledPercent,
     Listing listing,
     long maxStateKey,
     long maxRunHash) {
@@ -54,7 +54,7 @@ public record SearchTask(
         otherRunCount,
         givenRuns,
         snapshot,
-        enlargedPercent,
+        scaledPercent,
         otherListing,
         maxStateKey,
         maxRunHash);

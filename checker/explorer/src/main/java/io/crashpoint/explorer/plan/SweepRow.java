@@ -14,7 +14,7 @@ import java.util.TreeSet;
  *
  * @param runCount one for each class of loss, and for each second crash that the cluster ran
  * @param histories "old", "new" or both; "unknown" without a read-back
- * @param configurations the voter sets that were recovered, and an entry for an excused refusal to
+ * @param configurations the voter sets that were recovered, and an entry for an exempted refusal to
  *     start or for a suspect disk that was replaced
  */
 public record SweepRow(
@@ -34,7 +34,7 @@ public record SweepRow(
     Answer data = Answer.UNKNOWN;
     Answer voters = Answer.UNKNOWN;
     if (RecoveryAnswer.START_REFUSED.equals(recovery)) {
-      // In a run that passes, the refusal has an excuse, such as damage to the node's disk.
+      // In a run that passes, the refusal has an exemption, such as damage to the node's disk.
       if (result.verdict() == Verdict.PASS) {
         configurations.add(RecoveryAnswer.START_REFUSED.configuration());
       }

@@ -78,7 +78,7 @@ final class SweepTotals {
     describeReplacedDisk(
             RecoveryAnswer.WORKLOAD_UNCHECKED, "cannot check its workload state after", config)
         .ifPresent(shortfalls::add);
-    // An excused refusal to start decides a crash point only if its node and phase were checked.
+    // An exempted refusal to start decides a crash point only if its node and phase were checked.
     List<String> checkedNodes =
         rows.values().stream()
             .filter(row -> !row.histories().isEmpty() || row.violationCount() > 0)

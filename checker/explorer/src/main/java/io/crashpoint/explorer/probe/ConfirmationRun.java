@@ -2,7 +2,7 @@ package io.crashpoint.explorer.probe;
 
 import io.crashpoint.model.Rule;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
@@ -38,11 +38,11 @@ public final class ConfirmationRun implements RunListener {
   /**
    * {@code schedule} replays to {@code outcome} without a fault policy.
    *
-   * @param excused whether the node did fail, but had data of a damaged peer, which a probe cannot
+   * @param exempt whether the node did fail, but had data of a damaged peer, which a probe cannot
    *     know
    */
   public record Result(
-      Schedule schedule, RunOutcome outcome, boolean excused, RunRecording recording) {}
+      Schedule schedule, RunOutcome outcome, boolean exempt, RunRecording recording) {}
 
   private final UnconfirmedViolation violation;
   private final Consumer<Schedule> scheduleListener;
@@ -54,7 +54,7 @@ public final class ConfirmationRun implements RunListener {
   private final List<Fault> earlierArmedFaults = new ArrayList<>();
 
   private boolean firstCrashInjected;
-  private boolean failureExcused;
+  private boolean failureExempt;
   private int callIndex;
   private RunListener recorder = RunListener.NONE;
 
@@ -85,7 +85,7 @@ public final class ConfirmationRun implements RunListener {
         new ConfirmationRun(violation, /* crashesAtReads= */ false, scheduleListener);
     Result result = first.runSchedule(target, factory, schedule);
     for (Schedule base : List.of(schedule, schedule.withoutLastBranch())) {
-      if (result.outcome().violation() == null && !result.excused()) {
+      if (result.outcome().violation() == null && !result.exempt()) {
         result = first.repeatDisarmed(target, factory, base);
       }
     }
@@ -152,9 +152,9 @@ public final class ConfirmationRun implements RunListener {
     return new Result(
         schedule.withAddedFaults(policy.getFaults()),
         outcome,
-        failureExcused
+        failureExempt
             && outcome.violation() == null
-            && (outcome.statistics().getSituations() & Situation.EXCUSED_BY_DAMAGE.getBit()) != 0,
+            && (outcome.statistics().getGoals() & CoverageGoal.EXCUSED_BY_DAMAGE.getBit()) != 0,
         recording);
   }
 
@@ -176,7 +176,7 @@ public final class ConfirmationRun implements RunListener {
   @Override
   public void onEvent(long timeMicros, int node, int incarnation, long sequence, Event event) {
     recorder.onEvent(timeMicros, node, incarnation, sequence, event);
-    failureExcused |=
+    failureExempt |=
         firstCrashInjected
             && node == violation.crashPoint().address().node()
             && event instanceof Event.Failed failure

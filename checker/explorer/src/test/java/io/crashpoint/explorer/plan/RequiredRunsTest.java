@@ -90,11 +90,11 @@ class RequiredRunsTest {
   }
 
   @Test
-  void enlargedShareIsMetWithoutASuitableSmallRun() {
+  void scaledShareIsMetWithoutASuitableSmallRun() {
     CampaignTotals totals =
         TestResults.runSearch(
             "runs: 40\nsearch: {enlarged_percent: 10}",
-            run -> TestResults.createPass(run, run.schedule().enlarged()));
+            run -> TestResults.createPass(run, run.schedule().scaled()));
 
     assertThat(totals.getFullSizeCount()).isEqualTo(4);
   }

@@ -94,7 +94,7 @@ class SweepTotalsTest {
   }
 
   @Test
-  void excusedRefusalToStartDecidesACrashPoint() {
+  void exemptRefusalToStartDecidesACrashPoint() {
     String config =
         """
         sweep: {nodes: B}

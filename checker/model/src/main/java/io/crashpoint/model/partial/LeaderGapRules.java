@@ -44,7 +44,7 @@ final class LeaderGapRules {
 
   /**
    * Rejects a leader that treats an entry of its own term as saved before it commits that entry. No
-   * gap of another node excuses it: until the leader hears of a later term, it can learn of no
+   * gap of another node exempts it: until the leader hears of a later term, it can learn of no
    * other commit. Rejects any other node that does so although no leader that it has heard of
    * committed the entry.
    */

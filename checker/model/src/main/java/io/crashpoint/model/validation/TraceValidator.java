@@ -341,7 +341,7 @@ public final class TraceValidator implements EventSink {
     return clientHistory.getFirstAnomaly();
   }
 
-  /** Returns what {@code node} would owe if it crashed now. */
+  /** Returns what {@code node} would have to keep if it crashed now. */
   public RecoveryObligation captureObligation(int node) {
     return new RecoveryObligation(model, getNode(node));
   }

@@ -2,7 +2,7 @@ package io.crashpoint.report.evidence;
 
 import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.DiskModel;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.target.DeclaredStore;
@@ -38,17 +38,17 @@ public record DiskRequirement(DiskModel model, CrashRequirement crash, boolean d
   /**
    * Names the disk model, and says where such faults happen.
    *
-   * @param situations the {@link Situation#getBit} of each situation that the run reached
+   * @param goals the {@link CoverageGoal#getBit} of each coverage goal that the run reached
    */
-  String formatDescription(long situations) {
+  String formatDescription(long goals) {
     List<String> otherFaults = new ArrayList<>();
-    if ((situations & Situation.IO_ERROR.getBit()) != 0) {
+    if ((goals & CoverageGoal.IO_ERROR.getBit()) != 0) {
       otherFaults.add("an I/O error");
     }
-    if ((situations & Situation.LOST_DISK.getBit()) != 0) {
+    if ((goals & CoverageGoal.LOST_DISK.getBit()) != 0) {
       otherFaults.add("a lost disk");
     }
-    if ((situations & Situation.DISK_ROLLBACK.getBit()) != 0) {
+    if ((goals & CoverageGoal.DISK_ROLLBACK.getBit()) != 0) {
       otherFaults.add("a disk rollback");
     }
     return describeCrashes()

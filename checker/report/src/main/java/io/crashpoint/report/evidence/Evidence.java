@@ -77,7 +77,7 @@ public record Evidence(
 
   /** Names the disk model that the run's faults need, and says where such faults happen. */
   public String describeDiskModel() {
-    return diskRequirement.formatDescription(outcome.statistics().getSituations());
+    return diskRequirement.formatDescription(outcome.statistics().getGoals());
   }
 
   /** Returns the scenario's steps as a finding file spells them. */

@@ -10,8 +10,8 @@ import io.crashpoint.report.Growth;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.report.WorkList;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.config.Option;
-import io.crashpoint.scenario.config.Situation;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
@@ -112,19 +112,19 @@ public final class TerminalReport {
     if (growth != null) {
       lines.add(formatLine("growth", growth.describeGrowth()));
     }
-    if (!report.describeExcuses().isEmpty()) {
-      lines.add(formatLine("excuses", String.join(", ", report.describeExcuses())));
+    if (!report.describeExemptions().isEmpty()) {
+      lines.add(formatLine("excuses", String.join(", ", report.describeExemptions())));
     }
     // A script reaches only what it was written for, and a campaign that found a bug may have
     // stopped early.
-    List<String> unreached = report.listUnreachedSituations();
+    List<String> unreached = report.listUnreachedGoals();
     if (report.findings().isEmpty()
         && report.campaign().config().profiles().stream()
             .anyMatch(profile -> profile.steps() == null)) {
       lines.add(
           "never reached "
               + (unreached.isEmpty()
-                  ? "none of " + Situation.listGoals().size() + " situations"
+                  ? "none of " + CoverageGoal.listGoals().size() + " situations"
                   : String.join(", ", unreached)));
       List<String> uncoveredIds =
           report.checkCoverage().listRows(CoverageTable.State.NOT_COVERED).stream()

@@ -187,7 +187,7 @@ final class IneffectiveKeys {
     if (option == Option.MIN_RUNS && config.options().containsKey(Option.RUNS)) {
       throw entry.createError("has no effect beside runs; delete one of them");
     }
-    if ((option == Option.SWARM_PERCENT || option == Option.ENLARGED_PERCENT)
+    if ((option == Option.SWARM_PERCENT || option == Option.SCALED_PERCENT)
         && !config.getValue(option).equals(0L)) {
       if (config.isSweep()) {
         throw entry.createError("has no effect beside sweep");

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * changes the campaign's runs.
  *
  * @param canary a mutant's name or jar, which the campaign's profiles must catch; or null
- * @param supportedSituations minimums that apply unless the target's declarations rule them out
- * @param workloadSituations minimums by WORKLOAD/SITUATION, in lower case with hyphens
+ * @param supportedGoals minimums that apply unless the target's declarations rule them out
+ * @param workloadGoals minimums by WORKLOAD/SITUATION, in lower case with hyphens
  * @param fullSizeRuns the runs that must be full-size
  * @param repeatedRunCount the largest number of runs that are repeated to check determinism
  * @param includes further campaign files, as the file spells them
@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Policy(
     @Nullable String canary,
-    SortedMap<Situation, Minimum> situations,
-    SortedMap<Situation, Minimum> supportedSituations,
-    SortedMap<String, Minimum> workloadSituations,
+    SortedMap<CoverageGoal, Minimum> goals,
+    SortedMap<CoverageGoal, Minimum> supportedGoals,
+    SortedMap<String, Minimum> workloadGoals,
     Minimum fullSizeRuns,
     int repeatedRunCount,
     List<Mute> mutes,

@@ -39,9 +39,9 @@ final class PolicyReader {
       DateTimeFormatter.ofPattern("uuuu-M-d", Locale.ROOT).withResolverStyle(ResolverStyle.STRICT);
   private static final int DEFAULT_REPEATED_RUN_COUNT = 16;
 
-  private final SortedMap<Situation, Policy.Minimum> situations = new TreeMap<>();
-  private final SortedMap<Situation, Policy.Minimum> supportedSituations = new TreeMap<>();
-  private final SortedMap<String, Policy.Minimum> workloadSituations = new TreeMap<>();
+  private final SortedMap<CoverageGoal, Policy.Minimum> goals = new TreeMap<>();
+  private final SortedMap<CoverageGoal, Policy.Minimum> supportedGoals = new TreeMap<>();
+  private final SortedMap<String, Policy.Minimum> workloadGoals = new TreeMap<>();
   private @Nullable String canary;
   private Policy.Minimum fullSizeRuns = new Policy.Minimum(0, 0);
   private int repeatedRunCount = DEFAULT_REPEATED_RUN_COUNT;
@@ -54,9 +54,9 @@ final class PolicyReader {
   void readEntry(YamlValue entry) {
     switch (entry.key()) {
       case "require.canary" -> canary = entry.getNonEmptyText();
-      case "require.situations" -> readSituations(entry, situations);
-      case "require.supported_situations" -> readSituations(entry, supportedSituations);
-      case "require.workload_situations" -> readMinimums(entry, this::addWorkloadSituation);
+      case "require.situations" -> readGoals(entry, goals);
+      case "require.supported_situations" -> readGoals(entry, supportedGoals);
+      case "require.workload_situations" -> readMinimums(entry, this::addWorkloadGoal);
       case "require.full_size" -> fullSizeRuns = readMinimum(entry);
       case "require.repeated_runs" ->
           repeatedRunCount = entry.getValue(ValueType.createInteger(0, 100_000)).intValue();
@@ -73,9 +73,9 @@ final class PolicyReader {
   Policy buildPolicy() {
     return new Policy(
         canary,
-        situations,
-        supportedSituations,
-        workloadSituations,
+        goals,
+        supportedGoals,
+        workloadGoals,
         fullSizeRuns,
         repeatedRunCount,
         List.copyOf(mutes.values()),
@@ -84,25 +84,25 @@ final class PolicyReader {
         bugsFile);
   }
 
-  private static void readSituations(YamlValue entry, Map<Situation, Policy.Minimum> minimums) {
+  private static void readGoals(YamlValue entry, Map<CoverageGoal, Policy.Minimum> minimums) {
     readMinimums(
         entry,
         (name, minimum) -> {
           if (name.equals("all")) {
-            Arrays.stream(Situation.values())
-                .filter(situation -> !situation.isOptional())
-                .forEach(situation -> minimums.putIfAbsent(situation, minimum));
+            Arrays.stream(CoverageGoal.values())
+                .filter(goal -> !goal.isOptional())
+                .forEach(goal -> minimums.putIfAbsent(goal, minimum));
           } else {
-            minimums.put(ValueType.createEnum(Situation.values()).parse(name), minimum);
+            minimums.put(ValueType.createEnum(CoverageGoal.values()).parse(name), minimum);
           }
         });
   }
 
-  private void addWorkloadSituation(String name, Policy.Minimum minimum) {
+  private void addWorkloadGoal(String name, Policy.Minimum minimum) {
     if (!name.matches("[^/]+/.+")) {
       throw new IllegalArgumentException("expected WORKLOAD/SITUATION, but found '" + name + "'");
     }
-    workloadSituations.put(name.replace('_', '-'), minimum);
+    workloadGoals.put(name.replace('_', '-'), minimum);
   }
 
   /** Reads a list of names, or a mapping of names to minimums. {@code sink} may reject a name. */

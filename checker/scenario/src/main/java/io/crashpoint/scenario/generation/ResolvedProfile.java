@@ -48,7 +48,7 @@ record ResolvedProfile(
     SortedMap<String, List<String>> libraryChoices,
     Target target,
     int tag) {
-  /** A model that excuses failures is drawn this many times less often than each other model. */
+  /** A model that exempts failures is drawn this many times less often than each other model. */
   private static final int SOUND_MODEL_WEIGHT = 4;
 
   /** The capabilities without which a setting defaults to its simplest value. */

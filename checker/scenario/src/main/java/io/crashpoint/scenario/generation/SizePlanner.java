@@ -116,7 +116,7 @@ final class SizePlanner {
       if (random.nextBoolean()) {
         maximizeLibrarySettings();
       }
-      enlargeQuantity();
+      scaleQuantity();
       if (!isGiven(EnvironmentSettings.ENCODED_MESSAGES)) {
         settings = settings.withValue(EnvironmentSettings.ENCODED_MESSAGES, true);
       }
@@ -206,15 +206,15 @@ final class SizePlanner {
     return value.matches("[0-9]{1,18}");
   }
 
-  private void enlargeQuantity() {
+  private void scaleQuantity() {
     List<Runnable> choices = new ArrayList<>();
     // Large commands fill the chunks of a snapshot.
     boolean chunksFit =
         !isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
             || settings.getLong(ClusterSettings.SNAPSHOT_CHUNK_BYTES) <= getMaxMessageBytes();
     if (limits.maxCommandBytes() > 0 && !isGiven(TrafficSettings.VALUE_BYTES) && chunksFit) {
-      choices.add(this::enlargeCommands);
-      choices.add(this::enlargeCommands);
+      choices.add(this::scaleCommands);
+      choices.add(this::scaleCommands);
     }
     if (limits.maxEntryCount() > 0) {
       choices.add(this::multiplyEntries);
@@ -223,7 +223,7 @@ final class SizePlanner {
         && !isGiven(ClusterSettings.SNAPSHOT_BYTES)
         && !isGiven(ClusterSettings.SNAPSHOT_CHUNK_BYTES)
         && !settings.getValue(ClusterSettings.FULL_SIZE)) {
-      choices.add(this::enlargeSnapshots);
+      choices.add(this::scaleSnapshots);
       choices.add(this::multiplyChunks);
     }
     if (!choices.isEmpty()) {
@@ -232,7 +232,7 @@ final class SizePlanner {
   }
 
   /** One byte over the limit is included: the library must refuse that command, or handle it. */
-  private void enlargeCommands() {
+  private void scaleCommands() {
     long maximum = limitTransferBytes(Math.min(MAX_COMMAND_BYTES, limits.maxCommandBytes()));
     long batchBytes =
         createDistribution().drawValue(MIN_COMMAND_BYTES, maximum, DOUBLING_COMMAND_BYTES);
@@ -309,7 +309,7 @@ final class SizePlanner {
   }
 
   /** The snapshot, or its chunk, gets the drawn size. A third end at or next to a chunk's end. */
-  private void enlargeSnapshots() {
+  private void scaleSnapshots() {
     long hugeBytes =
         (1L << (USUALLY.drawOutcome(random) ? 31 : 32))
             + random.drawBetween(HUGE_CHUNK_BYTES, 4 * HUGE_CHUNK_BYTES);
@@ -317,7 +317,7 @@ final class SizePlanner {
         && hugeBytes <= limits.maxSnapshotBytes()
         && HUGE_CHUNK_BYTES <= getMaxChunkBytes()) {
 
-      enlargeSnapshotSize(hugeBytes, HUGE_CHUNK_BYTES);
+      scaleSnapshotSize(hugeBytes, HUGE_CHUNK_BYTES);
       return;
     }
     long maximum = limitTransferBytes(Math.min(MAX_SNAPSHOT_BYTES, limits.maxSnapshotBytes()));
@@ -330,14 +330,14 @@ final class SizePlanner {
           case 1 -> bytes + random.nextLong(2 * chunkBytes);
           default -> chunkBytes * Math.max(2, bytes / chunkBytes) + random.drawBetween(-1, 1);
         };
-    enlargeSnapshotSize(Math.min(maximum, snapshotBytes), chunkBytes);
+    scaleSnapshotSize(Math.min(maximum, snapshotBytes), chunkBytes);
   }
 
   private void multiplyChunks() {
     long chunkBytes = random.drawBetween(MIN_CHUNK_BYTES, 4 * MIN_CHUNK_BYTES);
     long maximum = Math.min(getMaxChunkCount(), limits.maxSnapshotBytes() / chunkBytes);
     long chunkCount = createDistribution().drawValue(MIN_COUNT, maximum, DOUBLING_CHUNK_COUNT);
-    enlargeSnapshotSize(chunkCount * chunkBytes, chunkBytes);
+    scaleSnapshotSize(chunkCount * chunkBytes, chunkBytes);
     settings = settings.withValue(ClusterSettings.SNAPSHOT_INTERVAL, getGivenSnapshotInterval());
   }
 
@@ -351,7 +351,7 @@ final class SizePlanner {
         : 0;
   }
 
-  private void enlargeSnapshotSize(long snapshotBytes, long chunkBytes) {
+  private void scaleSnapshotSize(long snapshotBytes, long chunkBytes) {
     singleSnapshot =
         snapshotBytes > SHORT_RUN_SNAPSHOT_BYTES || snapshotBytes / chunkBytes > SHORT_RUN_COUNT;
     if (singleSnapshot) {

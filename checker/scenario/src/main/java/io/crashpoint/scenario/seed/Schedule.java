@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param profileIndex the index of the profile in the configuration
  * @param branches applied in order to the steps that {@code seed} generates
  * @param reduction what the shrinker left of the result, or null
- * @param enlarged whether the steps of a small profile run with full-size snapshots and traffic
+ * @param scaled whether the steps of a small profile run with full-size snapshots and traffic
  * @param faultsOptional whether the faults were chosen in another scenario or build, so that the
  *     search drops those that the run does not reach
  */
@@ -25,7 +25,7 @@ public record Schedule(
     List<Branch> branches,
     List<Fault> faults,
     @Nullable Reduction reduction,
-    boolean enlarged,
+    boolean scaled,
     boolean faultsOptional,
     List<Mask> masks) {
 
@@ -73,15 +73,7 @@ public record Schedule(
   public Schedule withoutLastBranch() {
     List<Branch> earlier = branches.subList(0, Math.max(0, branches.size() - 1));
     return new Schedule(
-        profileIndex,
-        seed,
-        generation,
-        earlier,
-        faults,
-        reduction,
-        enlarged,
-        faultsOptional,
-        masks);
+        profileIndex, seed, generation, earlier, faults, reduction, scaled, faultsOptional, masks);
   }
 
   public Schedule withBranch(Branch branch) {
@@ -93,7 +85,7 @@ public record Schedule(
         allBranches,
         faults,
         reduction,
-        enlarged,
+        scaled,
         faultsOptional,
         masks);
   }
@@ -102,7 +94,7 @@ public record Schedule(
    * Returns this schedule at full size and without masks; a library may then make other storage
    * calls.
    */
-  public Schedule withEnlargement() {
+  public Schedule withScaling() {
     return new Schedule(
         profileIndex, seed, generation, branches, faults, reduction, true, true, List.of());
   }
@@ -110,7 +102,7 @@ public record Schedule(
   /** Returns this schedule for another build, without the masks for the bugs of this one. */
   public Schedule withOptionalFaults() {
     return new Schedule(
-        profileIndex, seed, generation, branches, faults, reduction, enlarged, true, List.of());
+        profileIndex, seed, generation, branches, faults, reduction, scaled, true, List.of());
   }
 
   /** Returns this schedule with {@code addedFaults} after its own. */
@@ -126,7 +118,7 @@ public record Schedule(
         branches,
         otherFaults,
         reduction,
-        enlarged,
+        scaled,
         faultsOptional,
         masks);
   }
@@ -139,7 +131,7 @@ public record Schedule(
         branches,
         faults,
         otherReduction,
-        enlarged,
+        scaled,
         faultsOptional,
         masks);
   }
@@ -152,7 +144,7 @@ public record Schedule(
         branches,
         faults,
         reduction,
-        enlarged,
+        scaled,
         faultsOptional,
         otherMasks);
   }

@@ -40,7 +40,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
   public static final int VERSION = 5;
 
   private static final String PREFIX = "s" + VERSION;
-  private static final int ENLARGED_FLAG = 1;
+  private static final int SCALED_FLAG = 1;
   private static final int FAULTS_OPTIONAL_FLAG = 2;
   private static final int SWARM_FLAG = 4;
   private static final int MASKS_FLAG = 64;
@@ -62,7 +62,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
         schedule.seed(),
         schedule.generation().generator().ordinal(),
         schedule.generation().timingVariant(),
-        (schedule.enlarged() ? ENLARGED_FLAG : 0)
+        (schedule.scaled() ? SCALED_FLAG : 0)
             | (schedule.generation().swarm() ? SWARM_FLAG : 0)
             | (schedule.masks().isEmpty() ? 0 : MASKS_FLAG)
             | (schedule.faultsOptional() ? FAULTS_OPTIONAL_FLAG : 0),
@@ -183,7 +183,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
             branches,
             faults,
             reduction,
-            (flags & ENLARGED_FLAG) != 0,
+            (flags & SCALED_FLAG) != 0,
             (flags & FAULTS_OPTIONAL_FLAG) != 0,
             masks));
   }

@@ -61,8 +61,8 @@ class ConfigReaderTest {
   @Test
   void minimumIsARunCountOrAShareRoundedDown() {
     Policy policy = ConfigReader.parse("clean.yaml", CLEAN).policy();
-    assertThat(policy.situations().get(Situation.FIVE_VOTERS).computeRunCount(9)).isEqualTo(4);
-    assertThat(policy.situations().get(Situation.INSTALL).computeRunCount(9)).isEqualTo(1);
+    assertThat(policy.goals().get(CoverageGoal.FIVE_VOTERS).computeRunCount(9)).isEqualTo(4);
+    assertThat(policy.goals().get(CoverageGoal.INSTALL).computeRunCount(9)).isEqualTo(1);
   }
 
   @Test

@@ -93,8 +93,8 @@ class ConfigReferenceTest {
         replaceSection(
             text,
             "situations",
-            Arrays.stream(Situation.values())
-                .map(situation -> quoteCode(ValueType.formatName(situation)))
+            Arrays.stream(CoverageGoal.values())
+                .map(goal -> quoteCode(ValueType.formatName(goal)))
                 .collect(Collectors.joining(", ")));
     assertCurrent(file, text);
     assertThat(text).contains(PolicyReader.KEYS);

@@ -97,8 +97,8 @@ final class ConfigSchema {
           setting.getKey(),
           choices.put("description", setting.getDescription()));
     }
-    for (Situation situation : Situation.values()) {
-      schema.withArray("/$defs/situation/enum").add(ValueType.formatName(situation));
+    for (CoverageGoal goal : CoverageGoal.values()) {
+      schema.withArray("/$defs/situation/enum").add(ValueType.formatName(goal));
     }
     for (Action action : Action.values()) {
       schema.withArray("/$defs/step/anyOf/0/enum").add(action.getKey());

@@ -42,7 +42,7 @@ class GeneratorVersionTest {
       for (Schedule schedule :
           List.of(
               small,
-              small.withBranch(new Branch(3, 0, index)).withEnlargement(),
+              small.withBranch(new Branch(3, 0, index)).withScaling(),
               Schedule.createFresh(1, seed))) {
         String text =
             factory.formatSeed(schedule)

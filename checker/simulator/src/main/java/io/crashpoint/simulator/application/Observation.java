@@ -55,8 +55,8 @@ public sealed interface Observation {
   /** The state's check of its invariants threw {@code error}. */
   record InvariantViolated(AssertionError error) implements Observation {}
 
-  /** The state has been in the application's situations with these {@code names}. */
-  record SituationsReached(Set<String> names) implements Observation {}
+  /** The state has reached the application's coverage goals with these {@code names}. */
+  record GoalsReached(Set<String> names) implements Observation {}
 
   /** A flush has returned, so no crash may lower the applied index below {@code index}. */
   record FlushCompleted(long index) implements Observation {}

@@ -118,7 +118,7 @@ public final class WorkloadDriver implements AttachedState {
           if (index >= minimumIndex && !storeAhead && current instanceof ServiceState service) {
             Bytes result = new Bytes(service.executeQuery(query.toArray()));
             observer.accept(new Observation.QueryAnswered(callId, index, result));
-            observeSituations(current);
+            observeGoals(current);
           }
         });
   }
@@ -245,7 +245,7 @@ public final class WorkloadDriver implements AttachedState {
         executeRepeatedQueries(service, index, operation == Operation.RESTORE);
       }
     }
-    observeSituations(current);
+    observeGoals(current);
   }
 
   private void executeRepeatedQueries(ServiceState service, long index, boolean isRestored)
@@ -256,10 +256,10 @@ public final class WorkloadDriver implements AttachedState {
     }
   }
 
-  private void observeSituations(WorkloadState current) {
+  private void observeGoals(WorkloadState current) {
     Set<String> names = current.getReachedSituations();
     if (!names.isEmpty()) {
-      observer.accept(new Observation.SituationsReached(Set.copyOf(names)));
+      observer.accept(new Observation.GoalsReached(Set.copyOf(names)));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
@@ -235,7 +235,7 @@ public final class ConsensusGroup {
     for (ClusterNode node : nodes) {
       recorder
           .getStatistics()
-          .noteSituation(Situation.TWO_LEADERS, getLeaderTerm(node) != 0 && leader != null);
+          .recordGoal(CoverageGoal.TWO_LEADERS, getLeaderTerm(node) != 0 && leader != null);
       if (getLeaderTerm(node) > (leader == null ? 0 : getLeaderTerm(leader))) {
         leader = node;
       }

@@ -1,7 +1,7 @@
 package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.fault.Countdown;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -54,7 +54,7 @@ public final class DiskFaults {
   public void loseDisk(ClusterNode node, Step.LoseDisk step, int stepIndex) {
     boolean onlyVoter = step.olderCopy() ? hasGroupOfOneVoter() : isOnlyVoter(node);
     if (!skipIfOnlyVoter(onlyVoter, step, stepIndex) && reserveLoss(node, step, stepIndex)) {
-      recorder.getStatistics().noteSituation(Situation.LOST_DISK, true);
+      recorder.getStatistics().recordGoal(CoverageGoal.LOST_DISK, true);
       if (step.olderCopy()) {
         node.replaceDisk(node.getDisk().getPreviousStartImage(), Event.DiskOrigin.ROLLED_BACK);
       } else {
@@ -92,7 +92,7 @@ public final class DiskFaults {
           if (skipIfOnlyVoter(onlyVoter, step, stepIndex) || !reserveLoss(node, step, stepIndex)) {
             return;
           }
-          recorder.getStatistics().noteSituation(Situation.DISK_ROLLBACK, true);
+          recorder.getStatistics().recordGoal(CoverageGoal.DISK_ROLLBACK, true);
           node.replaceDisk(node.getDisk().getLatestCopy(), Event.DiskOrigin.ROLLED_BACK);
         };
     if (step.afterEvents() == 0) {

@@ -16,10 +16,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * The errors that were injected into one incarnation, and the failures that they excuse.
+ * The errors that were injected into one incarnation, and the failures that they exempt.
  *
- * <p>An error always excuses a stop or an exception that names it, or just before which it was
- * caught: RocksDB reports a background error at the next write, however late. It excuses any other
+ * <p>An error always exempts a stop or an exception that names it, or just before which it was
+ * caught: RocksDB reports a background error at the next write, however late. It exempts any other
  * only until the node has outlived it: after a grace period, the node has synced a file and applied
  * a command.
  */
@@ -108,11 +108,11 @@ final class InjectedErrors {
   }
 
   /**
-   * Returns whether an error excuses a stop or an exception with {@code cause}.
+   * Returns whether an error exempts a stop or an exception with {@code cause}.
    *
    * @param blockedUntilMicros the end of the last pause, disk stall or slow call
    */
-  boolean isStopExcused(FailureCause cause, long blockedUntilMicros, Incarnation failed) {
+  boolean isStopExempt(FailureCause cause, long blockedUntilMicros, Incarnation failed) {
     long graceEndMicros =
         Math.max(errorMicros, blockedUntilMicros)
             + context.getElectionTimeouts(GRACE_PERIOD)
@@ -136,10 +136,10 @@ final class InjectedErrors {
   }
 
   /**
-   * Returns whether an error excuses a stall. Only a restart cures that of a target which does not
+   * Returns whether an error exempts a stall. Only a restart cures that of a target which does not
    * declare {@link Capability#PROGRESS_AFTER_IO_ERROR}.
    */
-  boolean isStallExcused(Target target) {
+  boolean isStallExempt(Target target) {
     return target.getCapabilities().contains(Capability.PROGRESS_AFTER_IO_ERROR)
         ? hasFailedCallSince(context.queue().getNowMicros() - context.getLivenessBoundMicros())
         : hasError();

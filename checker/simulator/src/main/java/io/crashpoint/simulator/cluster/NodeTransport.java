@@ -1,6 +1,6 @@
 package io.crashpoint.simulator.cluster;
 
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.deployment.BuildPayload;
@@ -87,7 +87,7 @@ final class NodeTransport implements DecodedStream.Owner {
   Object convertPayload(Object payload) {
     if (payload instanceof BuildPayload tagged) {
       Target receiver = node.getRunningTarget();
-      recorder.getStatistics().noteSituation(Situation.MIXED_BUILDS, tagged.sender() != receiver);
+      recorder.getStatistics().recordGoal(CoverageGoal.MIXED_BUILDS, tagged.sender() != receiver);
       return tagged.convertPayload(receiver, encoded);
     }
     return payload;

@@ -6,7 +6,7 @@ import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -145,8 +145,9 @@ final class StorageInterceptor {
         errors.recordFailedCall(call);
         recorder
             .getStatistics()
-            .noteSituation(
-                error == IoFault.EMFILE ? Situation.DESCRIPTOR_LIMIT : Situation.FULL_DISK, true);
+            .recordGoal(
+                error == IoFault.EMFILE ? CoverageGoal.DESCRIPTOR_LIMIT : CoverageGoal.FULL_DISK,
+                true);
       }
     }
     recordCall(call, declaredRole, error != null);
@@ -207,7 +208,7 @@ final class StorageInterceptor {
       errors.recordFailedCall(call);
       lossAtStop = effect.loss();
     }
-    recorder.getStatistics().noteSituation(Situation.IO_ERROR, true);
+    recorder.getStatistics().recordGoal(CoverageGoal.IO_ERROR, true);
   }
 
   /** Returns the errors of the latest incarnation. */

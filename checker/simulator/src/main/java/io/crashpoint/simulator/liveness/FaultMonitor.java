@@ -39,7 +39,7 @@ final class FaultMonitor {
         && cluster.getSlowCallEndMicros() <= startMicros
         && (cluster.getCorruptedNodes() & connectedNodes) == 0
         && cluster.getNodes().stream()
-            .noneMatch(node -> node.isRunning() && node.isStallExcusedSince(startMicros));
+            .noneMatch(node -> node.isRunning() && node.isStallExemptSince(startMicros));
   }
 
   private int countEndedIncarnations() {

@@ -352,7 +352,7 @@ public final class LivenessCheck {
   }
 
   private boolean isStallReportable() {
-    if (context.queue().isHalted() || cluster.excuseStallByDamage()) {
+    if (context.queue().isHalted() || cluster.exemptStallByDamage()) {
       return false;
     }
     // The bound counts only time without faults.

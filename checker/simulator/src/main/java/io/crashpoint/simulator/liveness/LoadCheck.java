@@ -89,7 +89,7 @@ public final class LoadCheck {
    */
   public void checkProgress(long requestedVoters) {
     long voters = context.getClaimLevel().includes(ClaimLevel.VOTERS) ? requestedVoters : 0;
-    if (cluster.excuseStallByDamage()) {
+    if (cluster.exemptStallByDamage()) {
       return;
     }
     LivenessCheck liveness = new LivenessCheck(context, group, clients, recorder);
@@ -106,7 +106,7 @@ public final class LoadCheck {
     while (!queue.isHalted()
         && undecidedCause == null
         && validator.getFirstViolation() == null
-        && !cluster.excuseStallByDamage()
+        && !cluster.exemptStallByDamage()
         && !liveness.stalls.hasLastingStall()
         && !isComplete(voters)) {
       WaitResult result =
@@ -152,7 +152,7 @@ public final class LoadCheck {
           }
         };
     progress.tryUnderLoad(() -> interrupted, poll, timeoutMicros);
-    return faultOccurred || isComplete(voters) || cluster.excuseStallByDamage();
+    return faultOccurred || isComplete(voters) || cluster.exemptStallByDamage();
   }
 
   private void sendRequests(long voters, VoterChangeRequest request, PacedWriter writer) {

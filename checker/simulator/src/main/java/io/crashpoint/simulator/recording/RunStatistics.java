@@ -4,7 +4,7 @@ import io.crashpoint.model.NodeView;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.Workloads;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Settings;
@@ -26,7 +26,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Counts what makes a run full-size, and notes the situations that it reaches. */
+/** Counts what makes a run full-size, and notes the coverage goals that it reaches. */
 public final class RunStatistics {
   private static final long EVENTS_PER_LOOP_BUDGET = 30_000;
 
@@ -46,8 +46,8 @@ public final class RunStatistics {
   private int lastInstallNode = NodeSet.NO_NODE;
   private long restoreCount;
   private final NonEmptySnapshots nonEmptySnapshots = new NonEmptySnapshots();
-  private long situations;
-  private final SortedSet<String> workloadSituations = new TreeSet<>();
+  private long goals;
+  private final SortedSet<String> workloadGoals = new TreeSet<>();
   private long work;
   private BitSet skippedSteps = new BitSet();
   private List<Fault> skippedFaults = List.of();
@@ -71,8 +71,8 @@ public final class RunStatistics {
     eventCount++;
     if (event instanceof Event.MessageSent sent) {
       countMessage(sent.message());
-      noteSituation(
-          Situation.RESTARTED_NODE_SENDS_SNAPSHOT,
+      recordGoal(
+          CoverageGoal.RESTARTED_NODE_SENDS_SNAPSHOT,
           incarnation > 1 && sent.message().kind() == Message.Kind.SNAPSHOT_CHUNK);
     } else if (event instanceof Event.MessageReceived received) {
       countMessage(received.message());
@@ -106,21 +106,21 @@ public final class RunStatistics {
     if (event instanceof Event.SnapshotCaptured captured) {
       savedSnapshotCount++;
       nonEmptySnapshots.countSave(captured.state().lastCommandIndex());
-      noteSituation(Situation.SNAPSHOT, true);
+      recordGoal(CoverageGoal.SNAPSHOT, true);
     } else if (event instanceof Event.SnapshotRestored restored && validator.isServing(node)) {
       nonEmptySnapshots.countInstall(restored.state().lastCommandIndex());
       installCount++;
-      noteSituation(Situation.INSTALL, true);
-      noteSituation(
-          Situation.INSTALL_ACROSS_VOTER_CHANGE,
+      recordGoal(CoverageGoal.INSTALL, true);
+      recordGoal(
+          CoverageGoal.INSTALL_ACROSS_VOTER_CHANGE,
           validator.getNodeView(node).configuration().voters()
               != validator.getSavedConfiguration().voters());
     } else if (event instanceof Event.ConfigurationApplied applied) {
-      noteSituation(Situation.JOINT_CONFIGURATION, applied.configuration().outgoingVoters() != 0);
+      recordGoal(CoverageGoal.JOINT_CONFIGURATION, applied.configuration().outgoingVoters() != 0);
     }
   }
 
-  /** Returns whether a recovery has failed without an injected fault that excuses it. */
+  /** Returns whether a recovery has failed without an injected fault that exempts it. */
   public boolean hasFailedRecovery() {
     return recoveryFailed;
   }
@@ -140,16 +140,16 @@ public final class RunStatistics {
     if (event instanceof Event.SnapshotRestored) {
       restoreCount++;
     } else if (event instanceof Event.BecameLeader) {
-      noteSituation(Situation.RESTARTED_NODE_LEADS, incarnation > 1);
+      recordGoal(CoverageGoal.RESTARTED_NODE_LEADS, incarnation > 1);
     } else if (event instanceof Event.LogTruncated truncated) {
-      noteSituation(Situation.LOG_TRUNCATED, true);
-      noteSituation(
-          Situation.CONFIGURATION_TRUNCATED,
+      recordGoal(CoverageGoal.LOG_TRUNCATED, true);
+      recordGoal(
+          CoverageGoal.CONFIGURATION_TRUNCATED,
           validator.getNodeView(node).configurationIndex() >= truncated.firstRemovedIndex());
     } else if (event instanceof Event.ConfigurationChanged changed) {
-      noteSituation(Situation.JOINT_CONFIGURATION, changed.configuration().outgoingVoters() != 0);
-      noteSituation(
-          Situation.LEADER_OUTSIDE_CONFIGURATION,
+      recordGoal(CoverageGoal.JOINT_CONFIGURATION, changed.configuration().outgoingVoters() != 0);
+      recordGoal(
+          CoverageGoal.LEADER_OUTSIDE_CONFIGURATION,
           validator.getNodeView(node).leader()
               && !NodeSet.contains(
                   changed.configuration().voters() | changed.configuration().outgoingVoters(),
@@ -158,34 +158,34 @@ public final class RunStatistics {
         && isSnapshotSaved(validator.getClaimLevel(), event)) {
       nonEmptySnapshots.countSave(saved.snapshot().index());
       savedSnapshotCount++;
-      noteSituation(Situation.SNAPSHOT, true);
-      noteSituation(
-          Situation.SNAPSHOT_OF_JOINT_CONFIGURATION,
+      recordGoal(CoverageGoal.SNAPSHOT, true);
+      recordGoal(
+          CoverageGoal.SNAPSHOT_OF_JOINT_CONFIGURATION,
           saved.snapshot().configuration().outgoingVoters() != 0);
-      noteSituation(
-          Situation.SNAPSHOT_BELOW_NEWER_CONFIGURATION,
+      recordGoal(
+          CoverageGoal.SNAPSHOT_BELOW_NEWER_CONFIGURATION,
           validator.getNodeView(node).configurationIndex() > saved.snapshot().index());
     } else if (event instanceof Event.InstallStarted started) {
       NodeView view = validator.getNodeView(node);
       Configuration installed = started.snapshot().configuration();
-      noteSituation(
-          Situation.INSTALL_DURING_JOINT_CONFIGURATION,
+      recordGoal(
+          CoverageGoal.INSTALL_DURING_JOINT_CONFIGURATION,
           (installed.outgoingVoters() | view.configuration().outgoingVoters()) != 0);
-      noteSituation(
-          Situation.INSTALL_ACROSS_VOTER_CHANGE,
+      recordGoal(
+          CoverageGoal.INSTALL_ACROSS_VOTER_CHANGE,
           installed.voters() != view.configuration().voters());
-      noteSituation(Situation.INSTALL_OVER_DIVERGED_LOG, view.diverged());
+      recordGoal(CoverageGoal.INSTALL_OVER_DIVERGED_LOG, view.diverged());
     } else if (event instanceof Event.InstallFinished finished) {
       nonEmptySnapshots.countInstall(finished.snapshot().index());
       installCount++;
       lastInstallNode = node;
-      noteSituation(Situation.INSTALL, true);
-      noteSituation(
-          Situation.INSTALL_KEEPS_SUFFIX, finished.lastIndex() > finished.snapshot().index());
+      recordGoal(CoverageGoal.INSTALL, true);
+      recordGoal(
+          CoverageGoal.INSTALL_KEEPS_SUFFIX, finished.lastIndex() > finished.snapshot().index());
     } else if (event instanceof Event.Recovered recovered && incarnation > 1) {
-      noteSituation(Situation.RECOVERY_FROM_SNAPSHOT, recovered.state().snapshot() != null);
-      noteSituation(
-          Situation.RECOVERY_OF_UNSAVED_CONFIGURATION,
+      recordGoal(CoverageGoal.RECOVERY_FROM_SNAPSHOT, recovered.state().snapshot() != null);
+      recordGoal(
+          CoverageGoal.RECOVERY_OF_UNSAVED_CONFIGURATION,
           recovered.state().entries().stream()
               .anyMatch(
                   entry ->
@@ -206,37 +206,37 @@ public final class RunStatistics {
     NodeView view = validator.getNodeView(node);
     long ownVoters = view.configuration().voters();
     long savedVoters = validator.getSavedConfiguration().voters();
-    noteSituation(
-        kind == FaultKind.POWER_LOSS ? Situation.POWER_LOSS : Situation.PROCESS_KILL, true);
-    noteSituation(
-        Situation.POWER_LOSS_AFTER_PROCESS_KILL,
+    recordGoal(
+        kind == FaultKind.POWER_LOSS ? CoverageGoal.POWER_LOSS : CoverageGoal.PROCESS_KILL, true);
+    recordGoal(
+        CoverageGoal.POWER_LOSS_AFTER_PROCESS_KILL,
         kind == FaultKind.POWER_LOSS && previousFault == FaultKind.PROCESS_KILL);
-    noteSituation(Situation.CRASH_OF_LEADER, phase == Phase.LEADER);
-    noteSituation(Situation.CRASH_IN_RECOVERY, phase == Phase.RECOVERY);
-    noteSituation(Situation.CRASH_IN_INSTALL, phase == Phase.INSTALL);
-    noteSituation(Situation.CRASH_IN_TRUNCATION, view.truncationPending());
-    noteSituation(
-        Situation.CRASH_IN_JOINT_CONFIGURATION, view.configuration().outgoingVoters() != 0);
-    noteSituation(
-        Situation.RETAINED_VOTER_CRASH_IN_INSTALL,
+    recordGoal(CoverageGoal.CRASH_OF_LEADER, phase == Phase.LEADER);
+    recordGoal(CoverageGoal.CRASH_IN_RECOVERY, phase == Phase.RECOVERY);
+    recordGoal(CoverageGoal.CRASH_IN_INSTALL, phase == Phase.INSTALL);
+    recordGoal(CoverageGoal.CRASH_IN_TRUNCATION, view.truncationPending());
+    recordGoal(
+        CoverageGoal.CRASH_IN_JOINT_CONFIGURATION, view.configuration().outgoingVoters() != 0);
+    recordGoal(
+        CoverageGoal.RETAINED_VOTER_CRASH_IN_INSTALL,
         phase == Phase.INSTALL
             && ownVoters != savedVoters
             && NodeSet.contains(ownVoters & savedVoters, node));
   }
 
-  public void noteSituation(Situation situation, boolean reached) {
+  public void recordGoal(CoverageGoal goal, boolean reached) {
     if (reached) {
-      situations |= situation.getBit();
+      goals |= goal.getBit();
     }
   }
 
-  /** Notes a situation that a workload defines; {@code name} is WORKLOAD/SITUATION. */
-  public void noteWorkloadSituation(String name) {
-    workloadSituations.add(Workloads.normalizeName(name));
+  /** Notes a coverage goal that a workload defines; {@code name} is WORKLOAD/SITUATION. */
+  public void recordWorkloadGoal(String name) {
+    workloadGoals.add(Workloads.normalizeName(name));
   }
 
-  public SortedSet<String> getWorkloadSituations() {
-    return workloadSituations;
+  public SortedSet<String> getWorkloadGoals() {
+    return workloadGoals;
   }
 
   /** Returns whether the run has enough events and saved writes to be full-size. */
@@ -337,9 +337,9 @@ public final class RunStatistics {
     return restoreCount;
   }
 
-  /** Returns the {@link Situation#getBit} of each situation reached. */
-  public long getSituations() {
-    return situations;
+  /** Returns the {@link CoverageGoal#getBit} of each coverage goal reached. */
+  public long getGoals() {
+    return goals;
   }
 
   /** Returns the preconditions of the checks that any group has reached. */
@@ -353,7 +353,7 @@ public final class RunStatistics {
     undecidedStall = description;
   }
 
-  /** Describes a stall that is neither a violation nor excused; null if the run has none. */
+  /** Describes a stall that is neither a violation nor exempted; null if the run has none. */
   public @Nullable String getUndecidedStall() {
     return undecidedStall;
   }

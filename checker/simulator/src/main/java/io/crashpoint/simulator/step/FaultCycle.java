@@ -3,7 +3,7 @@ package io.crashpoint.simulator.step;
 import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Step;
@@ -129,7 +129,7 @@ final class FaultCycle {
       }
       addSamples();
       if (count == repetitionCount) {
-        recorder.getStatistics().noteSituation(Situation.FAULT_CYCLE, true);
+        recorder.getStatistics().recordGoal(CoverageGoal.FAULT_CYCLE, true);
         repetitionCount = checkGrowth(count, step.compact());
       }
     }
@@ -257,7 +257,7 @@ final class FaultCycle {
       LogRetention retention = findRetention(node);
       entryCount = Math.max(entryCount, retention == null ? 0 : retention.entryCount());
     }
-    // A larger retention excuses a file for each repetition anyway.
+    // A larger retention exempts a file for each repetition anyway.
     return Math.min(entryCount, Step.RepeatCycle.LEAK_REPETITION_COUNT);
   }
 

@@ -89,7 +89,7 @@ final class ScriptMonitor {
         && !step.optional()
         && firstIncompleteStep == null
         && !cluster.getFaultInjector().hasSkippedStep()
-        && !cluster.excuseStallByDamage()) {
+        && !cluster.exemptStallByDamage()) {
       firstIncompleteStep =
           "step " + (stepIndex + 1) + " (" + step.format() + ") did not complete: " + cause;
     }

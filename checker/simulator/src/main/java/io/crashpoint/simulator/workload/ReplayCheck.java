@@ -85,8 +85,8 @@ public final class ReplayCheck implements WorkloadMonitor {
   public void observeWorkload(ClusterNode node, Observation observation) {
     if (observation instanceof Observation.FlushCompleted flush) {
       flushedIndexesByDiskId.put(group.getDiskId(node), flush.index());
-    } else if (observation instanceof Observation.SituationsReached situations) {
-      recordSituations(situations.names());
+    } else if (observation instanceof Observation.GoalsReached goals) {
+      recordGoals(goals.names());
     } else if (observation instanceof Observation.SnapshotWritten snapshot) {
       context.startedSteps().recordWorkloadBytes(snapshot.byteCount());
       recorder.getBudget().updateCapacity();
@@ -232,8 +232,8 @@ public final class ReplayCheck implements WorkloadMonitor {
     group.getValidator().recordPrecondition(precondition);
   }
 
-  void recordSituations(Collection<String> names) {
+  void recordGoals(Collection<String> names) {
     String prefix = Objects.requireNonNull(context.getWorkload()).getName() + "/";
-    names.forEach(name -> recorder.getStatistics().noteWorkloadSituation(prefix + name));
+    names.forEach(name -> recorder.getStatistics().recordWorkloadGoal(prefix + name));
   }
 }

@@ -259,6 +259,6 @@ final class ServiceClients {
       check.reportProblem(
           node, WorkloadProblem.createFailedAssertion("an invariant of a client", error));
     }
-    check.recordSituations(client.getReachedSituations());
+    check.recordGoals(client.getReachedSituations());
   }
 }

@@ -2,7 +2,7 @@ package io.crashpoint.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.simulator.RunOutcome;
@@ -39,7 +39,7 @@ class MaskTest {
   }
 
   private static boolean hasIoError(RunOutcome outcome) {
-    return (outcome.statistics().getSituations() & Situation.IO_ERROR.getBit()) != 0;
+    return (outcome.statistics().getGoals() & CoverageGoal.IO_ERROR.getBit()) != 0;
   }
 
   private static RunOutcome runScript(String script, Mask... masks) {

@@ -157,7 +157,7 @@ class LivenessCheckTest {
   }
 
   @Test
-  void ioErrorExcusesAStallUnlessTheTargetDeclaresProgress() {
+  void ioErrorExemptsAStallUnlessTheTargetDeclaresProgress() {
     assertThat(runStallAfterIoError().verdict()).isEqualTo(Verdict.PASS);
     assertThat(runStallAfterIoError(Capability.PROGRESS_AFTER_IO_ERROR).failureSite())
         .isEqualTo("the node did not complete a call of export");

@@ -106,7 +106,7 @@ class ScriptMonitorTest {
   }
 
   @Test
-  void addedFaultExcusesAScriptButItsOwnAddressedFaultDoesNot() {
+  void addedFaultExemptsAScriptButItsOwnAddressedFaultDoesNot() {
     Scenario own =
         createScenario(
             SCRIPT

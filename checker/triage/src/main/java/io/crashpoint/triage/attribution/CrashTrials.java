@@ -54,7 +54,7 @@ final class CrashTrials {
   CrashTrials(LoadedTarget target, Scenario scenario, NodeHistory history, Symptom original) {
     this.original = original;
     this.target = target;
-    // The model `corrupt` excuses every failed recovery, which is right only on a damaged disk.
+    // The model `corrupt` exempts every failed recovery, which is right only on a damaged disk.
     this.scenario =
         scenario.settings().getDiskModel() == DiskModel.CORRUPT && !history.wasPowerLostAfterSave()
             ? scenario.withSettings(

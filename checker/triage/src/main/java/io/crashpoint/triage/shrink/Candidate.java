@@ -101,7 +101,7 @@ final class Candidate {
         base.branches(),
         List.of(),
         reduction,
-        base.enlarged(),
+        base.scaled(),
         base.faultsOptional(),
         List.copyOf(masks));
   }

@@ -14,9 +14,9 @@ class GrouperTest {
   @Test
   void symptomsOfOneSuspectAreOneGroupUnderTheMostFrequent() {
     GroupingFeatures rare =
-        createClues("wrong-snapshot-data", Rule.WRONG_SNAPSHOT_DATA, "a", 1, "apply");
-    GroupingFeatures frequent = createClues("wrong-apply", Rule.WRONG_APPLY, "b", 9, "apply");
-    GroupingFeatures other = createClues("stale-read", Rule.STALE_READ, "c", 5, "read", "apply");
+        createFeatures("wrong-snapshot-data", Rule.WRONG_SNAPSHOT_DATA, "a", 1, "apply");
+    GroupingFeatures frequent = createFeatures("wrong-apply", Rule.WRONG_APPLY, "b", 9, "apply");
+    GroupingFeatures other = createFeatures("stale-read", Rule.STALE_READ, "c", 5, "read", "apply");
 
     assertThat(groupFindings(rare, other, frequent))
         .containsExactly(List.of(frequent, rare), List.of(other));
@@ -26,8 +26,10 @@ class GrouperTest {
   void missingSyncsAtTwoSitesStayApartDespiteOneSymptom() {
     assertThat(
             groupFindings(
-                createClues("unsynced-delete in a", Rule.CANNOT_RESTART, "a", 2, "truncate", "run"),
-                createClues("unsynced-delete in b", Rule.CANNOT_RESTART, "a", 1, "compact", "run")))
+                createFeatures(
+                    "unsynced-delete in a", Rule.CANNOT_RESTART, "a", 2, "truncate", "run"),
+                createFeatures(
+                    "unsynced-delete in b", Rule.CANNOT_RESTART, "a", 1, "compact", "run")))
         .hasSize(2);
   }
 
@@ -35,18 +37,18 @@ class GrouperTest {
   void chainOfRelationsDoesNotJoinItsEnds() {
     assertThat(
             groupFindings(
-                createClues("first", Rule.NO_PROGRESS, "a", 3, "send"),
-                createClues("second", Rule.NO_PROGRESS, "a", 2, "vote"),
-                createClues("third", Rule.DOUBLE_VOTE, "b", 1, "vote")))
+                createFeatures("first", Rule.NO_PROGRESS, "a", 3, "send"),
+                createFeatures("second", Rule.NO_PROGRESS, "a", 2, "vote"),
+                createFeatures("third", Rule.DOUBLE_VOTE, "b", 1, "vote")))
         .map(List::size)
         .containsExactly(2, 1);
   }
 
   private static List<List<GroupingFeatures>> groupFindings(GroupingFeatures... findings) {
-    return Grouper.groupFindings(List.of(findings), clues -> clues);
+    return Grouper.groupFindings(List.of(findings), features -> features);
   }
 
-  private static GroupingFeatures createClues(
+  private static GroupingFeatures createFeatures(
       String signature, Rule rule, String symptomId, long runCount, String... methods) {
     return new GroupingFeatures(
         new Cause(signature, "", "", "", List.of(), List.of()),

@@ -266,7 +266,7 @@ final class KafkaNode implements TargetNode {
   }
 
   /**
-   * A stop excuses the response to {@code request}, because a real client's connection then fails.
+   * A stop exempts the response to {@code request}, because a real client's connection then fails.
    */
   private void submitRequest(long nextVoters, String name, ApiMessage request) {
     CompletableFuture<?> response =

@@ -305,7 +305,7 @@ final class RatisNode implements TargetNode {
 
   /**
    * A {@code call} may block, and must not delay the delivery of messages. Calls keep their order.
-   * A stop excuses its reply, because a real client's connection then fails.
+   * A stop exempts its reply, because a real client's connection then fails.
    */
   private CompletableFuture<RaftClientReply> callServer(
       String name, CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> call) {

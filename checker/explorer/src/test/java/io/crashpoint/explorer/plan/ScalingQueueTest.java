@@ -9,20 +9,20 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
 import org.junit.jupiter.api.Test;
 
-class EnlargementQueueTest {
-  private static RunResult createPass(long seed, boolean enlargeable) {
+class ScalingQueueTest {
+  private static RunResult createPass(long seed, boolean scalable) {
     String token = new SeedToken(0, 0, Schedule.createFresh(0, seed)).toString();
-    return TestResults.createPass(token, new RunFeedback(enlargeable, new long[0], new long[0], 0));
+    return TestResults.createPass(token, new RunFeedback(scalable, new long[0], new long[0], 0));
   }
 
   @Test
-  void enlargesEachEligibleRunOnceAndNovelOnesFirst() {
-    EnlargementQueue queue = new EnlargementQueue();
+  void scalesEachEligibleRunOnceAndNovelOnesFirst() {
+    ScalingQueue queue = new ScalingQueue();
     queue.addResult(createPass(1, true), true);
     queue.addResult(createPass(2, true), false);
     queue.addResult(createPass(3, false), true);
-    assertThat(queue.pollRun().schedule()).isEqualTo(Schedule.createFresh(0, 1).withEnlargement());
-    assertThat(queue.pollRun().schedule()).isEqualTo(Schedule.createFresh(0, 2).withEnlargement());
+    assertThat(queue.pollRun().schedule()).isEqualTo(Schedule.createFresh(0, 1).withScaling());
+    assertThat(queue.pollRun().schedule()).isEqualTo(Schedule.createFresh(0, 2).withScaling());
     assertThat(queue.pollRun()).isNull();
   }
 }

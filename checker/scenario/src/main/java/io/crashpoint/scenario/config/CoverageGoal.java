@@ -3,8 +3,8 @@ package io.crashpoint.scenario.config;
 import java.util.Arrays;
 import java.util.List;
 
-/** A situation that a run may reach. A campaign counts the runs that reach each. */
-public enum Situation {
+/** A condition that a run may reach. A campaign counts the runs that reach each. */
+public enum CoverageGoal {
   FIVE_VOTERS,
   TWO_LEADERS,
   LEADER_OUTSIDE_CONFIGURATION,
@@ -50,13 +50,13 @@ public enum Situation {
   EXCUSED_BY_MASK,
   EXCUSED_LIVELOCK;
 
-  /** Returns the situations that a campaign aims to reach: all but the excuses. */
-  public static List<Situation> listGoals() {
-    return Arrays.stream(values()).filter(situation -> !situation.isExcuse()).toList();
+  /** Returns the coverage goals that a campaign aims to reach: all but the exemptions. */
+  public static List<CoverageGoal> listGoals() {
+    return Arrays.stream(values()).filter(goal -> !goal.isExemption()).toList();
   }
 
-  /** Returns whether it means that a fault or a mask excused a failure or a lack of progress. */
-  public boolean isExcuse() {
+  /** Returns whether it means that a fault or a mask exempted a failure or a lack of progress. */
+  public boolean isExemption() {
     return name().startsWith("EXCUSED_");
   }
 
@@ -68,7 +68,7 @@ public enum Situation {
     return compareTo(CLEAN_STOP) >= 0 && compareTo(EXCUSED_LIVELOCK) <= 0;
   }
 
-  /** Returns this situation's bit in a set of situations. */
+  /** Returns this coverage goal's bit in a set of coverage goals. */
   public long getBit() {
     return 1L << ordinal();
   }

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * The small runs of a task that may be repeated at full size, each at most once: the newest of
  * those that began at a new recovered state or reached something new, and then the others.
  */
-final class EnlargementQueue {
+final class ScalingQueue {
   private final ArrayDeque<String> seeds = new ArrayDeque<>();
 
   void addResult(RunResult result, boolean novel) {
-    if (!result.feedback().enlargeable()) {
+    if (!result.feedback().scalable()) {
       return;
     }
     if (novel) {
@@ -28,6 +28,6 @@ final class EnlargementQueue {
     return seed == null
         ? null
         : new PlannedRun(
-            SeedToken.parse(seed).schedule().withEnlargement(), ProfileQueue.DERIVED_CLASS_HASH);
+            SeedToken.parse(seed).schedule().withScaling(), ProfileQueue.DERIVED_CLASS_HASH);
   }
 }

@@ -7,12 +7,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ImpliedSituationsTest {
+class ImpliedGoalsTest {
   @Test
-  void largeCampaignReportsEachMissingSituation() {
+  void largeCampaignReportsEachMissingGoal() {
     assertThat(
-            ImpliedSituations.listMissingSituations(
-                ConfigReader.parse("test", "seed: 1"), index -> 1000, situation -> 0))
+            ImpliedGoals.listMissingGoals(
+                ConfigReader.parse("test", "seed: 1"), index -> 1000, goal -> 0))
         .extracting(message -> message.substring("no run reached ".length(), message.indexOf(',')))
         .containsExactly("power-loss or process-kill", "snapshot", "install", "voters-changed");
   }
@@ -43,9 +43,9 @@ class ImpliedSituationsTest {
   }
 
   private static List<String> listWithoutInstalls(String text, long freshRunCount) {
-    return ImpliedSituations.listMissingSituations(
+    return ImpliedGoals.listMissingGoals(
         ConfigReader.parse("test", text),
         index -> freshRunCount,
-        situation -> situation == Situation.INSTALL ? 0 : 1);
+        goal -> goal == CoverageGoal.INSTALL ? 0 : 1);
   }
 }

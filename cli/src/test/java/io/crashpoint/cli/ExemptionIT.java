@@ -7,12 +7,12 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A fault excuses only the failures that it can have caused. */
-class ExcuseIT {
+/** A fault exempts only the failures that it can have caused. */
+class ExemptionIT {
   @TempDir Path directory;
 
   @Test
-  void corruptModelExcusesNoLossOfUnsyncedData() throws IOException {
+  void corruptModelExemptsNoLossOfUnsyncedData() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path config =
         launcher.writeFile(
@@ -28,7 +28,7 @@ class ExcuseIT {
   }
 
   @Test
-  void damageOfOneNodeExcusesNoStallOfTheOthers() throws IOException {
+  void damageOfOneNodeExemptsNoStallOfTheOthers() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script =
         launcher.writeFile(
@@ -48,7 +48,7 @@ class ExcuseIT {
   }
 
   @Test
-  void handledErrorExcusesNoLaterException() throws IOException {
+  void handledErrorExemptsNoLaterException() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script =
         launcher.writeFile(

@@ -1,6 +1,6 @@
 package io.crashpoint.campaign;
 
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.target.Capability;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.ProtocolProfile;
@@ -8,23 +8,23 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 
-/** The situations that a target cannot reach or report, according to its own declarations. */
-final class UnsupportedSituations {
-  private UnsupportedSituations() {}
+/** The coverage goals that a target cannot reach or report, according to its own declarations. */
+final class UnsupportedGoals {
+  private UnsupportedGoals() {}
 
-  static List<Situation> listSituations(ProtocolProfile profile, Set<Capability> capabilities) {
-    return Arrays.stream(Situation.values())
-        .filter(situation -> !isSupported(situation, profile, capabilities))
+  static List<CoverageGoal> listGoals(ProtocolProfile profile, Set<Capability> capabilities) {
+    return Arrays.stream(CoverageGoal.values())
+        .filter(goal -> !isSupported(goal, profile, capabilities))
         .toList();
   }
 
   private static boolean isSupported(
-      Situation situation, ProtocolProfile profile, Set<Capability> capabilities) {
+      CoverageGoal goal, ProtocolProfile profile, Set<Capability> capabilities) {
     boolean reportsVoters = profile.claimLevel().includes(ClaimLevel.VOTERS);
     boolean reportsLog = profile.claimLevel().includes(ClaimLevel.LOG);
     boolean joint = profile.membershipChange() == ProtocolProfile.MembershipChange.JOINT;
     boolean reportsState = profile.claimLevel().includes(ClaimLevel.STATE_MACHINE);
-    return switch (situation) {
+    return switch (goal) {
       case SNAPSHOT,
           INSTALL,
           RECOVERY_FROM_SNAPSHOT,

@@ -11,41 +11,43 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /**
- * The situations that a campaign's settings ask for, without {@code require.situations}. A library
- * that never takes a snapshot breaks no rule, so a campaign that never saw one must not pass.
+ * The coverage goals that a campaign's settings ask for, without {@code require.situations}. A
+ * library that never takes a snapshot breaks no rule, so a campaign that never saw one must not
+ * pass.
  */
-public final class ImpliedSituations {
+public final class ImpliedGoals {
   /**
-   * The independent runs that must have asked for a situation before its absence counts. If one in
-   * ten of them reaches it, the chance of no occurrence is below 1e-9.
+   * The independent runs that must have asked for a coverage goal before its absence counts. If one
+   * in ten of them reaches it, the chance of no occurrence is below 1e-9.
    */
   private static final long MIN_REQUEST_COUNT = 200;
 
-  /** A run with a positive {@code setting} asks for one of {@code situations}. */
-  private record Request(Setting<Long> setting, List<Situation> situations) {}
+  /** A run with a positive {@code setting} asks for one of {@code goals}. */
+  private record Request(Setting<Long> setting, List<CoverageGoal> goals) {}
 
   private static final List<Request> REQUESTS =
       List.of(
-          new Request(FaultSettings.CRASHES, List.of(Situation.POWER_LOSS, Situation.PROCESS_KILL)),
-          new Request(ClusterSettings.SNAPSHOT_INTERVAL, List.of(Situation.SNAPSHOT)),
-          new Request(FaultSettings.INSTALLS, List.of(Situation.INSTALL)),
-          new Request(FaultSettings.VOTER_CHANGES, List.of(Situation.VOTERS_CHANGED)));
+          new Request(
+              FaultSettings.CRASHES, List.of(CoverageGoal.POWER_LOSS, CoverageGoal.PROCESS_KILL)),
+          new Request(ClusterSettings.SNAPSHOT_INTERVAL, List.of(CoverageGoal.SNAPSHOT)),
+          new Request(FaultSettings.INSTALLS, List.of(CoverageGoal.INSTALL)),
+          new Request(FaultSettings.VOTER_CHANGES, List.of(CoverageGoal.VOTERS_CHANGED)));
 
   private static final Policy.Minimum EXEMPT = new Policy.Minimum(0, 0);
 
-  private ImpliedSituations() {}
+  private ImpliedGoals() {}
 
   /**
-   * Returns a message for each implied situation that no run reached, unless {@code
+   * Returns a message for each implied coverage goal that no run reached, unless {@code
    * require.situations} gives it a minimum of 0.
    *
    * @param freshRunCounts the runs with a fresh seed, by profile index
-   * @param reachCounts the runs that reached each situation
+   * @param reachCounts the runs that reached each coverage goal
    */
-  public static List<String> listMissingSituations(
+  public static List<String> listMissingGoals(
       CampaignConfig config,
       IntToDoubleFunction freshRunCounts,
-      ToLongFunction<Situation> reachCounts) {
+      ToLongFunction<CoverageGoal> reachCounts) {
     List<String> messages = new ArrayList<>();
     for (Request request : REQUESTS) {
       if (isSatisfied(request, config.policy(), reachCounts)) {
@@ -61,7 +63,7 @@ public final class ImpliedSituations {
         messages.add(
             "no run reached %s, although about %s asked for it; if that is expected, set %s to 0"
                 .formatted(
-                    request.situations().stream()
+                    request.goals().stream()
                         .map(ValueType::formatName)
                         .collect(Collectors.joining(" or ")),
                     Math.round(requestCount),
@@ -72,10 +74,9 @@ public final class ImpliedSituations {
   }
 
   private static boolean isSatisfied(
-      Request request, Policy policy, ToLongFunction<Situation> reachCounts) {
-    for (Situation situation : request.situations()) {
-      if (reachCounts.applyAsLong(situation) > 0
-          || EXEMPT.equals(policy.situations().get(situation))) {
+      Request request, Policy policy, ToLongFunction<CoverageGoal> reachCounts) {
+    for (CoverageGoal goal : request.goals()) {
+      if (reachCounts.applyAsLong(goal) > 0 || EXEMPT.equals(policy.goals().get(goal))) {
         return true;
       }
     }

@@ -7,7 +7,7 @@ import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.concurrent.MonitorCalls;
 import io.crashpoint.sandbox.files.FileCalls;
-import io.crashpoint.scenario.config.Situation;
+import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;
@@ -33,40 +33,40 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-class ExcuseTest {
+class ExemptionTest {
   /** The node handles an error after 0.5 s, and throws after 60 s. */
   private static final String SCRIPT =
       "steps: [{wait: 100ms}, {crash: {nodes: A, kind: eio, at_call: 1}}, {wait: 30s}, %s, {wait: 31s}]";
 
   @Test
-  void outlivedErrorExcusesNoOtherException() {
+  void outlivedErrorExemptsNoOtherException() {
     RunOutcome outcome = runLateFailure("{write: 1}", error -> new IllegalStateException("bug"));
 
     assertThat(outcome.violation().rule()).isEqualTo(Rule.NODE_FAILED);
-    assertThat(listExcuses(outcome)).isEmpty();
+    assertThat(listExemptions(outcome)).isEmpty();
   }
 
   @Test
-  void errorExcusesALateExceptionThatNamesIt() {
-    assertExcused(runLateFailure("{write: 1}", UncheckedIOException::new));
-    assertExcused(
+  void errorExemptsALateExceptionThatNamesIt() {
+    assertExempt(runLateFailure("{write: 1}", UncheckedIOException::new));
+    assertExempt(
         runLateFailure("{write: 1}", error -> new IllegalStateException("export: " + error)));
   }
 
   /** The store keeps the error until its next write, and the library only logs it. */
   @Test
-  void errorThatIsCaughtAgainExcusesAStopInOtherWords() {
-    assertExcused(runStopAfterCatch(error -> error, 0));
+  void errorThatIsCaughtAgainExemptsAStopInOtherWords() {
+    assertExempt(runStopAfterCatch(error -> error, 0));
   }
 
   @Test
-  void errorThatWasCaughtAgainLongBeforeAStopExcusesNothing() {
+  void errorThatWasCaughtAgainLongBeforeAStopExemptsNothing() {
     assertThat(runStopAfterCatch(error -> error, 5_000).violation().rule())
         .isEqualTo(Rule.NODE_FAILED);
   }
 
   @Test
-  void caughtErrorThatWasNotInjectedExcusesNothing() {
+  void caughtErrorThatWasNotInjectedExemptsNothing() {
     assertThat(runStopAfterCatch(error -> new EOFException(), 0).violation().rule())
         .isEqualTo(Rule.NODE_FAILED);
   }
@@ -100,8 +100,8 @@ class ExcuseTest {
   }
 
   @Test
-  void errorExcusesALateExceptionWhoseSuppressedExceptionWrapsIt() {
-    assertExcused(
+  void errorExemptsALateExceptionWhoseSuppressedExceptionWrapsIt() {
+    assertExempt(
         runLateFailure(
             "{write: 1}",
             error -> {
@@ -114,40 +114,40 @@ class ExcuseTest {
   }
 
   @Test
-  void falseReturnValueExcusesOnlyALateExceptionAboutStorage() {
+  void falseReturnValueExemptsOnlyALateExceptionAboutStorage() {
     String script = SCRIPT.formatted("{write: 1}");
     BooleanSupplier call = () -> FileCalls.mkdir(new File("/export"));
 
-    assertExcused(runLateFailure(script, call, new IllegalStateException("cannot create export")));
-    assertExcused(runLateFailure(script, call, new UncheckedIOException(new EOFException())));
+    assertExempt(runLateFailure(script, call, new IllegalStateException("cannot create export")));
+    assertExempt(runLateFailure(script, call, new UncheckedIOException(new EOFException())));
     assertThat(runLateFailure(script, call, new IllegalStateException("bug")).violation().rule())
         .isEqualTo(Rule.NODE_FAILED);
   }
 
   @Test
-  void failedListingOfTheRootExcusesNoUnrelatedException() {
+  void failedListingOfTheRootExemptsNoUnrelatedException() {
     String script =
         "steps: [{limit_descriptors: {nodes: A, free_count: 0, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]";
     BooleanSupplier call = () -> FileCalls.list(new File("/")) != null;
 
     assertThat(runLateFailure(script, call, new IllegalStateException("A bug.")).verdict())
         .isEqualTo(Verdict.VIOLATION);
-    assertExcused(runLateFailure(script, call, new IllegalStateException("cannot list /")));
+    assertExempt(runLateFailure(script, call, new IllegalStateException("cannot list /")));
   }
 
   @Test
-  void limitedFreeSpaceExcusesOnlyALateExceptionAboutStorage() {
+  void limitedFreeSpaceExemptsOnlyALateExceptionAboutStorage() {
     String script =
         "steps: [{limit_disk: {nodes: A, free_bytes: 1MB, duration: 1s}}, {wait: 30s}, {write: 1}, {wait: 31s}]";
     BooleanSupplier call = () -> FileCalls.getUsableSpace(new File("/")) > 1 << 30;
 
-    assertExcused(runLateFailure(script, call, new IllegalStateException("Disk nearly full")));
+    assertExempt(runLateFailure(script, call, new IllegalStateException("Disk nearly full")));
     assertThat(runLateFailure(script, call, new NullPointerException()).violation().rule())
         .isEqualTo(Rule.NODE_FAILED);
   }
 
   @Test
-  void returnValueOfAnotherFailureExcusesNothing() {
+  void returnValueOfAnotherFailureExemptsNothing() {
     RunOutcome outcome =
         runLateFailure(
             "{write: 1}",
@@ -161,13 +161,13 @@ class ExcuseTest {
   }
 
   @Test
-  void errorExcusesAnyExceptionUntilTheNodeWorksAgain() {
-    assertExcused(
+  void errorExemptsAnyExceptionUntilTheNodeWorksAgain() {
+    assertExempt(
         runLateFailure("{wait: 1ms}", error -> new IllegalStateException("the log is closed")));
   }
 
   @Test
-  void powerLossThatDamagesNothingExcusesNothing() {
+  void powerLossThatDamagesNothingExemptsNothing() {
     Set<Integer> startedNodes = new HashSet<>();
     RunOutcome outcome =
         runScript(
@@ -182,17 +182,17 @@ class ExcuseTest {
   }
 
   @Test
-  void damageExcusesAFailedRestart() {
+  void damageExemptsAFailedRestart() {
     RunOutcome outcome =
         runScript(
             "disk: {model: corrupt}\nsteps: [{write: 1}, {crash: {nodes: A, loss: zero-sector}}]");
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
-    assertThat(listExcuses(outcome)).containsExactly(Situation.EXCUSED_BY_DAMAGE);
+    assertThat(listExemptions(outcome)).containsExactly(CoverageGoal.EXCUSED_BY_DAMAGE);
   }
 
   @Test
-  void falseReturnValueExcusesNoWordThatOnlyContainsAStorageTerm() {
+  void falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm() {
     BooleanSupplier call = () -> FileCalls.mkdir(new File("/export"));
 
     for (String message :
@@ -206,8 +206,8 @@ class ExcuseTest {
   }
 
   @Test
-  void onlyItsRemainderEndsTheExcuseOfAShortWrite() {
-    assertExcused(runShortWrite(header -> ByteBuffer.allocate(100)));
+  void onlyItsRemainderEndsTheExemptionOfAShortWrite() {
+    assertExempt(runShortWrite(header -> ByteBuffer.allocate(100)));
     assertThat(runShortWrite(header -> header).verdict()).isEqualTo(Verdict.VIOLATION);
   }
 
@@ -237,15 +237,15 @@ class ExcuseTest {
                     500));
   }
 
-  private static void assertExcused(RunOutcome outcome) {
+  private static void assertExempt(RunOutcome outcome) {
     assertThat(outcome.verdict()).as("%s", outcome.violation()).isEqualTo(Verdict.PASS);
-    assertThat(listExcuses(outcome)).containsExactly(Situation.EXCUSED_BY_INJECTED_ERROR);
+    assertThat(listExemptions(outcome)).containsExactly(CoverageGoal.EXCUSED_BY_INJECTED_ERROR);
   }
 
-  private static List<Situation> listExcuses(RunOutcome outcome) {
-    return Arrays.stream(Situation.values())
-        .filter(Situation::isExcuse)
-        .filter(excuse -> (outcome.statistics().getSituations() & excuse.getBit()) != 0)
+  private static List<CoverageGoal> listExemptions(RunOutcome outcome) {
+    return Arrays.stream(CoverageGoal.values())
+        .filter(CoverageGoal::isExemption)
+        .filter(exemption -> (outcome.statistics().getGoals() & exemption.getBit()) != 0)
         .toList();
   }
 
