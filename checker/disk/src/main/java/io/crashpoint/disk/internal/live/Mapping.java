@@ -15,6 +15,8 @@ final class Mapping {
   /** The largest unit for which a direct buffer reveals its address. */
   private static final int ADDRESS_MODULUS = 1 << 30;
 
+  private static final ByteBuffer ZEROS = ByteBuffer.allocate(Range.BLOCK_SIZE);
+
   final OpenFile file;
   final Range range;
   int referenceCount;
@@ -28,7 +30,10 @@ final class Mapping {
   /** Null if the memory is freed as soon as the library has no buffer of it. */
   private final @Nullable ByteBuffer pinnedMemory;
 
-  /** The range as the file holds it; null until a writable buffer exists. */
+  /**
+   * The start of the range as the file holds it; the rest is zeros, as most of a preallocated file
+   * is. Null until a writable buffer exists.
+   */
   private @Nullable ByteBuffer fileBytes;
 
   Mapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) {
@@ -66,8 +71,49 @@ final class Mapping {
   void allowStores() {
     if (fileBytes == null) {
       ByteBuffer memory = sliceMemory(range);
-      fileBytes = ByteBuffer.allocate(memory.capacity()).put(0, memory, 0, memory.capacity());
+      int length = 0;
+      for (int index = findNonZero(memory, 0); index >= 0; index = findNonZero(memory, length)) {
+        length = (int) Math.min(memory.capacity(), (long) index + Range.BLOCK_SIZE);
+      }
+      fileBytes = ByteBuffer.allocate(length).put(0, memory, 0, length);
     }
+  }
+
+  /** Returns the first index from {@code startIndex} on whose byte is not 0, or -1. */
+  private static int findNonZero(ByteBuffer buffer, int startIndex) {
+    int index = startIndex;
+    while (index < buffer.capacity()) {
+      int length = Math.min(Range.BLOCK_SIZE, buffer.capacity() - index);
+      int distance = buffer.slice(index, length).mismatch(ZEROS.slice(0, length));
+      if (distance >= 0) {
+        return index + distance;
+      }
+      index += length;
+    }
+    return -1;
+  }
+
+  /** Returns {@code part} of {@link #fileBytes}, which grows if it is too short. */
+  private ByteBuffer sliceFileBytes(Range part) {
+    ByteBuffer bytes = Objects.requireNonNull(fileBytes);
+    long requiredLength = part.end() - range.start();
+    if (requiredLength > bytes.capacity()) {
+      long length = Math.max(requiredLength, 2L * bytes.capacity());
+      bytes =
+          ByteBuffer.allocate((int) Math.min(length, range.end() - range.start()))
+              .put(0, bytes, 0, bytes.capacity());
+      fileBytes = bytes;
+    }
+    return slicePart(bytes, part);
+  }
+
+  /** Returns the distance of the first store from the start of {@code part}, or -1. */
+  private int findStore(Range part) {
+    long zerosStart = range.start() + Objects.requireNonNull(fileBytes).capacity();
+    int copiedLength = (int) Math.max(0, Math.min(part.end(), zerosStart) - part.start());
+    Range copied = new Range(part.start(), part.start() + copiedLength);
+    int distance = copiedLength == 0 ? -1 : sliceMemory(copied).mismatch(sliceFileBytes(copied));
+    return distance >= 0 ? distance : findNonZero(sliceMemory(part), copiedLength);
   }
 
   /**
@@ -107,8 +153,7 @@ final class Mapping {
     long limit = Math.min(range.end(), file.getInode().peekSize());
     long end = Math.min(part.end(), limit);
     for (long start = part.start(); fileBytes != null && start < end; ) {
-      Range rest = new Range(start, end);
-      int mismatch = sliceMemory(rest).mismatch(slicePart(fileBytes, rest));
+      int mismatch = findStore(new Range(start, end));
       if (mismatch < 0) {
         break;
       }
@@ -122,7 +167,7 @@ final class Mapping {
   /** Returns the span of the changed bytes of {@code page}, which holds one store. */
   Range findChangedSpan(Range page) {
     ByteBuffer stored = sliceMemory(page);
-    ByteBuffer previous = slicePart(Objects.requireNonNull(fileBytes), page);
+    ByteBuffer previous = sliceFileBytes(page);
     int start = Math.max(0, stored.mismatch(previous));
     int end = stored.capacity();
     while (end > start && stored.get(end - 1) == previous.get(end - 1)) {
@@ -137,7 +182,7 @@ final class Mapping {
    */
   Range findChangedRun(Range page) {
     ByteBuffer stored = sliceMemory(page);
-    ByteBuffer previous = slicePart(Objects.requireNonNull(fileBytes), page);
+    ByteBuffer previous = sliceFileBytes(page);
     int start = Math.max(0, stored.mismatch(previous));
     int end = start;
     while (end < stored.capacity() && stored.get(end) != previous.get(end)) {
@@ -166,7 +211,7 @@ final class Mapping {
   /** Copies the bytes of {@code page} that were stored, and no others, to {@code target}. */
   void copyStores(Range page, byte[] target) {
     ByteBuffer stored = sliceMemory(page);
-    ByteBuffer previous = slicePart(Objects.requireNonNull(fileBytes), page);
+    ByteBuffer previous = sliceFileBytes(page);
     for (int index = 0; index < target.length; index++) {
       if (stored.get(index) != previous.get(index)) {
         target[index] = stored.get(index);
@@ -175,7 +220,7 @@ final class Mapping {
   }
 
   void undoStores(Range part) {
-    sliceMemory(part).put(slicePart(Objects.requireNonNull(fileBytes), part));
+    sliceMemory(part).put(sliceFileBytes(part));
   }
 
   /**
@@ -196,7 +241,7 @@ final class Mapping {
     }
     ByteBuffer loaded = ByteBuffer.allocate(target.capacity());
     content.readBytes(part.start(), loaded.capacity(), loaded);
-    ByteBuffer previous = slicePart(fileBytes, part);
+    ByteBuffer previous = sliceFileBytes(part);
     for (int index = findMismatch(loaded, previous, 0);
         index >= 0;
         index = findMismatch(loaded, previous, index)) {
