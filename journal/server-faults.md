@@ -68,4 +68,16 @@ Each campaign took 390 to 600 CPU seconds. I wrote the patterns of 3642, 4712 an
 The adapter then also counted an install as unfinished if its snapshot was saved and the connection failed next. It no longer does, and the reset by
 the senders came after these campaigns.
 
+Four campaigns were then repeated with seed 2. Those on 3.9.2 and 3.9.4 were stopped after 400 and 368 runs, and counted by their findings' ids.
+
+| Bug | Runs | On the fixed release |
+|---|---|---|
+| 3642 | 3 | 0 |
+| 4269 | 32 | 0 |
+| 2332 | 63 | 0 |
+| 4712 | 2 | 0 |
+
+The pattern of 4269 missed its finding there, since it also required a message. It now names only the signature.
+The counts of 2872 and 3642 are too small for significance. The stack of one finding of 3642 fits its mechanism: a serving follower writes its log after an unfinished install.
+
 2080 is not scored, because the adapter does not build for 3.5.2-alpha.
