@@ -56,7 +56,7 @@ import org.jspecify.annotations.Nullable;
  *     campaign's
  * @param fileText the content of the finding file
  * @param faultCount the crashes, I/O errors and slow calls in the shrunk run
- * @param briefRun the shrunk run, from which a full shrinking can start; null if this was one
+ * @param brief null after a full shrinking
  * @param cpuSeconds the CPU time of {@link #shrinkGroup}
  */
 public record ShrunkFinding(
@@ -69,8 +69,21 @@ public record ShrunkFinding(
     int faultCount,
     List<CodeLocation> suspectedLocations,
     RenderedEvidence evidence,
-    @Nullable RunFinding briefRun,
+    @Nullable BriefResult brief,
     double cpuSeconds) {
+  private static final int MAX_SHORT_STEP_COUNT = 15;
+  private static final int MAX_SHORT_SWITCH_COUNT = 5;
+
+  /** The {@code run} from which a full shrinking can start, and whether it is easy to read. */
+  public record BriefResult(RunFinding run, boolean isShort) {
+    private static BriefResult create(Shrinker.Result shrunk) {
+      return new BriefResult(
+          shrunk.createRunFinding(),
+          shrunk.finding().scenario().steps().size() <= MAX_SHORT_STEP_COUNT
+              && shrunk.statistics().getThreadSwitches().size() <= MAX_SHORT_SWITCH_COUNT);
+    }
+  }
+
   /**
    * Shrinks an example of {@code group}, ranks the suspect lines, and collects the evidence.
    *
@@ -147,7 +160,7 @@ public record ShrunkFinding(
               finding.faultCount(),
               locations,
               evidence,
-              isBrief ? reduced.createRunFinding() : null,
+              isBrief ? BriefResult.create(reduced) : null,
               (SimulationThreads.getCpuNanos() - startNanos) / 1e9);
         });
   }
@@ -164,7 +177,7 @@ public record ShrunkFinding(
         faultCount,
         suspectedLocations,
         evidence,
-        briefRun,
+        brief,
         cpuSeconds + earlierCpuSeconds);
   }
 
@@ -244,7 +257,7 @@ public record ShrunkFinding(
         fileText,
         ownConfig ? file : commands.configFile(),
         commands.formatFileCommand(file),
-        briefRun != null,
+        brief != null,
         cpuSeconds);
   }
 

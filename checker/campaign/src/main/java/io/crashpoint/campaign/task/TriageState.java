@@ -7,7 +7,6 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Check;
 import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.RunFinding;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,7 +29,10 @@ final class TriageState {
   private static final long FIRST_TASK_ID = -1_000_000_000;
 
   /** A search of this many events takes about five to ten times as long as a refinement. */
-  static final long EVENTS_PER_REFINEMENT = 1_500_000;
+  private static final long EVENTS_PER_REFINEMENT = 1_500_000;
+
+  /** With a run count, refinements delay no run, and may take about as long as the search. */
+  static final long EVENTS_PER_FINAL_REFINEMENT = 100_000;
 
   /** A campaign with no more findings than this ends by refining all, however short it was. */
   private static final int MAX_FULLY_REFINED_COUNT = 4;
@@ -58,14 +60,16 @@ final class TriageState {
 
   /**
    * Returns the refinements that the search of {@code totals} has paid for. Findings that are
-   * neither muted nor known go first, and then the most severe.
+   * neither muted nor known go first, then the long ones, and then the most severe.
    */
   List<NumberedTask> startRefinements(
       CampaignInputs inputs, CampaignTotals totals, boolean hasAllFindings) {
+    long eventsPerRefinement =
+        inputs.config().isOpenEnded() ? EVENTS_PER_REFINEMENT : EVENTS_PER_FINAL_REFINEMENT;
     long allowedCount =
         hasAllFindings && shrinksById.size() <= MAX_FULLY_REFINED_COUNT
             ? MAX_FULLY_REFINED_COUNT
-            : totals.getEventCount() / EVENTS_PER_REFINEMENT;
+            : totals.getEventCount() / eventsPerRefinement;
     if (refinementCount >= allowedCount || briefIds.isEmpty()) {
       return List.of();
     }
@@ -78,6 +82,7 @@ final class TriageState {
                 Comparator.<FindingGroup, Boolean>comparing(
                         group -> inputs.isMuted(group.example()))
                     .thenComparing(group -> earlierIds.contains(group.id()))
+                    .thenComparing(group -> getBriefResult(group).isShort())
                     .thenComparing(group -> group.violation().rule().getSeverity()))
             .limit(allowedCount - refinementCount)
             .toList();
@@ -88,15 +93,19 @@ final class TriageState {
     refinementCount++;
     briefIds.remove(group.id());
     CampaignTask.Shrink first = Objects.requireNonNull(shrinksById.get(group.id()));
-    RunFinding briefRun =
-        Objects.requireNonNull(Objects.requireNonNull(confirmedById.get(group.id())).briefRun());
     // The seeds of another source belong to another configuration.
     FindingGroup source = first.isMain() ? group : first.group();
     return openTask(
         group.id(),
         new CampaignTask.Refine(
             new CampaignTask.Shrink(
-                first.fromRerun(), first.sourceIndex(), source.withExample(briefRun))));
+                first.fromRerun(),
+                first.sourceIndex(),
+                source.withExample(getBriefResult(group).run()))));
+  }
+
+  private ShrunkFinding.BriefResult getBriefResult(FindingGroup group) {
+    return Objects.requireNonNull(Objects.requireNonNull(confirmedById.get(group.id())).brief());
   }
 
   private NumberedTask openTask(String findingId, CampaignTask task) {
@@ -121,7 +130,7 @@ final class TriageState {
           task.finding(),
           (brief, full) -> full.addCpuSeconds(brief.cpuSeconds()));
       openIds.remove(task.findingId());
-      if (task.finding().briefRun() != null) {
+      if (task.finding().brief() != null) {
         briefIds.add(task.findingId());
       }
     } else {

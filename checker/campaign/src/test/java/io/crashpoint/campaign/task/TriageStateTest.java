@@ -47,10 +47,10 @@ class TriageStateTest {
     return new RunFinding(id, id, id, violation, seed, 0, eventCount, List.of());
   }
 
-  /** Ends {@code task} with a result whose brief run is {@code briefRun}, and confirms that. */
-  private void finishTriage(NumberedTask task, String id, RunFinding briefRun) {
+  /** Ends {@code task} with a result that has {@code brief}, and confirms that. */
+  private void finishTriage(NumberedTask task, String id, ShrunkFinding.BriefResult brief) {
     ShrunkFinding finding =
-        new ShrunkFinding(null, "", "", false, "", 0, 0, List.of(), null, briefRun, 1);
+        new ShrunkFinding(null, "", "", false, "", 0, 0, List.of(), null, brief, 1);
     NumberedTask confirm =
         triage.addShrinkOutput(task.id(), id, new TaskOutput.Shrunk(finding, null)).get(0);
     triage.addConfirmOutput((CampaignTask.Confirm) confirm.task(), new TaskOutput.Confirmed(0));
@@ -59,7 +59,12 @@ class TriageStateTest {
   private void addFinding(String id, Rule rule, boolean isBrief) {
     FindingGroup group = FindingGroup.create(createRun(id, rule, "unshrunk", 100), 0, "profile");
     NumberedTask task = triage.startShrinking(new CampaignTask.Shrink(false, 0, group)).get(0);
-    finishTriage(task, id, isBrief ? createRun(id, rule, "shrunk", 10) : null);
+    finishTriage(
+        task,
+        id,
+        isBrief
+            ? new ShrunkFinding.BriefResult(createRun(id, rule, "shrunk", 10), id.equals("short"))
+            : null);
   }
 
   private List<NumberedTask> startRefinements(long eventCount, boolean hasAllFindings)
@@ -76,13 +81,14 @@ class TriageStateTest {
   }
 
   @Test
-  void refinesNewAndSevereFindingsFirstAsTheSearchProceeds() throws IOException {
+  void refinesNewLongAndSevereFindingsFirstAsTheSearchProceeds() throws IOException {
     addFinding("muted", Rule.SAVED_ENTRY_LOST, true);
     addFinding("earlier", Rule.SAVED_ENTRY_LOST, true);
+    addFinding("short", Rule.SAVED_ENTRY_LOST, true);
     addFinding("mild", Rule.NO_PROGRESS, true);
     addFinding("complete", Rule.SAVED_ENTRY_LOST, false);
     addFinding("severe", Rule.SAVED_ENTRY_LOST, true);
-    long interval = TriageState.EVENTS_PER_REFINEMENT;
+    long interval = TriageState.EVENTS_PER_FINAL_REFINEMENT;
 
     assertThat(startRefinements(interval - 1, false)).isEmpty();
     assertThat(triage.isIdle()).isTrue();
@@ -93,7 +99,7 @@ class TriageStateTest {
     assertThat(startRefinements(interval, false)).isEmpty();
     assertThat(startRefinements(100 * interval, false))
         .map(task -> getGroup(task).id())
-        .containsExactly("mild", "earlier", "muted");
+        .containsExactly("mild", "short", "earlier", "muted");
   }
 
   @ParameterizedTest
@@ -116,7 +122,7 @@ class TriageStateTest {
 
     assertThat(getGroup(task).example().seed()).isEqualTo("shrunk");
     assertThat(getGroup(task).runCount()).isEqualTo(1);
-    assertThat(triage.findConfirmed("finding").briefRun()).isNull();
+    assertThat(triage.findConfirmed("finding").brief()).isNull();
     assertThat(triage.getShrinkCpuSeconds()).isEqualTo(2);
     assertThat(triage.isIdle()).isTrue();
   }

@@ -5,7 +5,7 @@ import io.crashpoint.simulator.recording.RunStatistics;
 /** Bounds the trials of a {@link Shrinker}, in the units of {@link RunStatistics#getWork}. */
 public enum ShrinkBudget {
   /** About one CPU second. */
-  BRIEF(2_000_000, 2, 500_000, 500_000),
+  BRIEF(3_000_000, 2, 1_000_000, 500_000),
 
   /** About eight CPU seconds. */
   FULL(20_000_000, 6, 3_000_000, 4_000_000);
