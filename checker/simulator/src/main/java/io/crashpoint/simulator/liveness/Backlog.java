@@ -1,9 +1,9 @@
 package io.crashpoint.simulator.liveness;
 
-import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The commands that existed when a wait began. A cluster that still appends, syncs or applies them,
@@ -33,10 +33,10 @@ final class Backlog {
     diskSamplingStartMicros = context.queue().getNowMicros() + 2 * windowMicros;
   }
 
-  void sampleProgress(List<ClusterNode> nodes) {
+  void sampleProgress(Supplier<List<DiskGrowth.Sample>> disks) {
     long sum = progress.sumIndexes(lastIndex);
     boolean downloading =
-        context.queue().getNowMicros() >= diskSamplingStartMicros && diskGrowth.sampleGrowth(nodes);
+        context.queue().getNowMicros() >= diskSamplingStartMicros && diskGrowth.sampleGrowth(disks.get());
     if (sum != indexSum || downloading) {
       indexSum = sum;
       windowEndMicros = context.queue().getNowMicros() + windowMicros;

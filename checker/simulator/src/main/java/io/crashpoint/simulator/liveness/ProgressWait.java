@@ -134,7 +134,7 @@ final class ProgressWait {
         () -> {
           List<ClusterNode> nodes = group.selectNodes(healthyNodes);
           nodes.forEach(ClusterNode::start);
-          backlog.sampleProgress(underLoad ? List.of() : nodes);
+          backlog.sampleProgress(() -> underLoad ? List.of() : sampleDisks(nodes));
           action.run();
         };
     do {
@@ -153,6 +153,18 @@ final class ProgressWait {
         && !queue.isHalted()
         && backlog.isShrinking());
     return condition.getAsBoolean();
+  }
+
+  private List<DiskGrowth.Sample> sampleDisks(List<ClusterNode> nodes) {
+    return nodes.stream()
+        .filter(ClusterNode::isRunning)
+        .map(
+            node ->
+                new DiskGrowth.Sample(
+                    node.getId(),
+                    group.getAppliedCommandIndex(node),
+                    () -> node.measureUsage().byteCount()))
+        .toList();
   }
 
   /**

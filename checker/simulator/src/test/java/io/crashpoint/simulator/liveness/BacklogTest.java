@@ -26,7 +26,7 @@ class BacklogTest {
   private boolean isShrunkByApply(int index) {
     context.queue().advanceTime(WINDOW_MICROS);
     budget.chargeEvent(0, new Event.Applied(index, 1, 1));
-    backlog.sampleProgress(List.of());
+    backlog.sampleProgress(List::of);
     return backlog.isShrinking();
   }
 }
