@@ -268,6 +268,14 @@ final class FleetTest {
   }
 
   @Test
+  void executorNearItsLimitReleasesFreedNativeMemory() throws Exception {
+    memoryBytes = 1_050 << 20;
+    startWorker(1, Duration.ofSeconds(20), "-XX:MaxDirectMemorySize=1g");
+    assertThat(readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks("fragment"))))
+        .containsExactly("0");
+  }
+
+  @Test
   void executesNoTaskWithJarsOfAnotherBuild() throws Exception {
     startWorker(1, Duration.ofMinutes(1));
     readExecutorPid();

@@ -18,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,11 +27,15 @@ import java.util.stream.IntStream;
 
 /**
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
- * "hang", "allocate" heap, "allocate direct" memory, "exit once" unless that step has failed, print
- * the "pid" or the "property" test.mode, "wait FILE" until FILE is deleted, "fault once FILE"
- * before that wait, or copy the artifact with a given hash. Its state is a line for each outcome.
+ * "hang", "allocate" heap, "allocate direct" memory, "fragment" it until it is released, "exit
+ * once" unless that step has failed, print the "pid" or the "property" test.mode, "wait FILE" until
+ * FILE is deleted, "fault once FILE" before that wait, or copy the artifact with a given hash. Its
+ * state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
+  private static final int MAX_TRIMMED_MIB = 300;
+  private static final List<ByteBuffer> LIVE_BUFFERS = new ArrayList<>();
+
   static Submission createSubmission(
       String specification, List<String> inputs, String seriesInput, Duration timeLimit) {
     List<ListedTask> tasks =
@@ -94,6 +99,23 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     return new String(bytes, StandardCharsets.UTF_8);
   }
 
+  /** Frees 600 MiB of small buffers below a live one, so that glibc keeps them. */
+  private static void fragmentNativeHeap() {
+    List<ByteBuffer> buffers = new ArrayList<>();
+    for (int index = 0; index < 9_600; index++) {
+      (index % 100 == 99 ? LIVE_BUFFERS : buffers).add(ByteBuffer.allocateDirect(64 << 10));
+    }
+    buffers.clear();
+    System.gc();
+  }
+
+  private static void waitUntilTrimmed() throws IOException, InterruptedException {
+    while (Long.parseLong(Files.readString(Path.of("/proc/self/statm")).split(" ", -1)[1]) / 256
+        > MAX_TRIMMED_MIB) {
+      Thread.sleep(10);
+    }
+  }
+
   /** {@code specification} is the input of the series, "throw" for merges that fail, or empty. */
   @Override
   public TaskRunner openCampaign(byte[] specification, ArtifactStore artifacts) {
@@ -125,6 +147,9 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
           ByteBuffer buffer = ByteBuffer.allocateDirect(400 << 20);
           Thread.sleep(5_000);
           attachment = encodeText(Integer.toString(buffer.capacity()));
+        } else if (input.equals("fragment")) {
+          fragmentNativeHeap();
+          waitUntilTrimmed();
         } else if (input.equals("pid")) {
           attachment = encodeText(ProcessHandle.current().pid() + "\n");
         } else if (input.equals("property")) {

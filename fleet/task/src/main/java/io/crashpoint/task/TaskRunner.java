@@ -15,6 +15,9 @@ public interface TaskRunner extends AutoCloseable {
   /** Returns an outcome or further tasks if {@code input} is drained. */
   MergeResult mergeOutcomes(MergeInput input) throws IOException, InterruptedException;
 
+  /** Releases what is kept only for speed. The host calls this while tasks run. */
+  default void releaseMemory() {}
+
   @Override
   void close() throws IOException;
 }

@@ -313,6 +313,11 @@ public final class FleetTaskRunner implements TaskRunner {
   }
 
   @Override
+  public void releaseMemory() {
+    executor.stopIdleJvms();
+  }
+
+  @Override
   public void close() throws IOException {
     executor.close();
     builds.releaseEntry(cacheEntry);

@@ -275,6 +275,10 @@ public final class CampaignTaskExecutor implements AutoCloseable {
         .traceDigest();
   }
 
+  public void stopIdleJvms() {
+    replayJvms.close();
+  }
+
   @Override
   public synchronized void close() {
     directMemory.close();

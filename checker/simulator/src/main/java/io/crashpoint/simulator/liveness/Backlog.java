@@ -36,7 +36,8 @@ final class Backlog {
   void sampleProgress(Supplier<List<DiskGrowth.Sample>> disks) {
     long sum = progress.sumIndexes(lastIndex);
     boolean downloading =
-        context.queue().getNowMicros() >= diskSamplingStartMicros && diskGrowth.sampleGrowth(disks.get());
+        context.queue().getNowMicros() >= diskSamplingStartMicros
+            && diskGrowth.sampleGrowth(disks.get());
     if (sum != indexSum || downloading) {
       indexSum = sum;
       windowEndMicros = context.queue().getNowMicros() + windowMicros;

@@ -26,7 +26,8 @@ class DiskGrowthTest {
     assertThat(
             countSteps(
                 time ->
-                    createSamples(2 + time / 2, LARGEST_BYTES + 60 * time, 1 + time / 2, 60 * time)))
+                    createSamples(
+                        2 + time / 2, LARGEST_BYTES + 60 * time, 1 + time / 2, 60 * time)))
         .isZero();
   }
 

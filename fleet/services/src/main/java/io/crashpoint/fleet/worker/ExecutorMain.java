@@ -114,6 +114,9 @@ public final class ExecutorMain {
       } else if (message instanceof ExecutorMessage.Close close) {
         Optional.ofNullable(campaigns.remove(close.campaignId()))
             .ifPresent(campaign -> pool.execute(campaign::closeRunner));
+      } else if (message instanceof ExecutorMessage.ReleaseMemory) {
+        campaigns.values().forEach(OpenCampaign::releaseMemory);
+        ResidentMemory.trimNativeHeap();
       } else if (message instanceof ExecutorMessage.Reply reply) {
         Objects.requireNonNull(calls.remove(reply.callId())).complete(reply);
       }
@@ -258,7 +261,7 @@ public final class ExecutorMain {
 
   private final class OpenCampaign implements ArtifactStore {
     private final String id;
-    private @Nullable TaskRunner runner;
+    private volatile @Nullable TaskRunner runner;
 
     OpenCampaign(String id) {
       this.id = id;
@@ -271,6 +274,11 @@ public final class ExecutorMain {
                 callWorker(ExecutorMessage.Operation.READ_SPECIFICATION, ""), this);
       }
       return runner;
+    }
+
+    /** Takes no lock, since {@link #openRunner} waits for the thread that calls this. */
+    void releaseMemory() {
+      Optional.ofNullable(runner).ifPresent(TaskRunner::releaseMemory);
     }
 
     synchronized void closeRunner() {

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(ExecutorMessage.Start.class),
   @JsonSubTypes.Type(ExecutorMessage.Stop.class),
   @JsonSubTypes.Type(ExecutorMessage.Close.class),
+  @JsonSubTypes.Type(ExecutorMessage.ReleaseMemory.class),
   @JsonSubTypes.Type(ExecutorMessage.Reply.class),
   @JsonSubTypes.Type(ExecutorMessage.Ready.class),
   @JsonSubTypes.Type(ExecutorMessage.Step.class),
@@ -34,6 +35,9 @@ sealed interface ExecutorMessage {
 
   /** From the worker: closes a campaign that has no running task. */
   record Close(String campaignId) implements ExecutorMessage {}
+
+  /** From the worker: the executor approaches its memory limit. */
+  record ReleaseMemory() implements ExecutorMessage {}
 
   /**
    * From the worker: answers a {@link Call}. With a {@code failureCause}, {@code content} is the

@@ -41,6 +41,7 @@ final class ExecutorProcess implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final long WATCH_INTERVAL_MILLIS = 500;
   private static final long MEMORY_INTERVAL_MILLIS = 100;
+  private static final Duration RELEASE_INTERVAL = Duration.ofSeconds(1);
 
   private final Process process;
   private final CampaignTransfers transfers;
@@ -98,8 +99,15 @@ final class ExecutorProcess implements AutoCloseable {
     ResidentMemory memory = new ResidentMemory(process.toHandle());
     try {
       long limitBytes = MemoryBudget.computeExecutorLimit(readiness.get().heapBytes(), memoryBytes);
+      long nextReleaseNanos = System.nanoTime();
       while (!process.waitFor(MEMORY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
-        if (memory.readBytes() > limitBytes) {
+        long usedBytes = memory.readBytes();
+        if (usedBytes > limitBytes * MemoryBudget.RELEASE_PERCENT / 100
+            && System.nanoTime() - nextReleaseNanos >= 0) {
+          nextReleaseNanos = System.nanoTime() + RELEASE_INTERVAL.toNanos();
+          sendMessage(new ExecutorMessage.ReleaseMemory());
+        }
+        if (usedBytes > limitBytes) {
           memoryMessage =
               "the executor JVM exceeded its limit of "
                   + (limitBytes >> 20)

@@ -7,8 +7,14 @@ public final class MemoryBudget {
   /** The rest is for the worker's own JVM, and the executor's classes, compiled code and stacks. */
   public static final int HEAP_PERCENT = 60;
 
+  /** Above this share of its limit, an executor is asked to release the memory that it can. */
+  static final int RELEASE_PERCENT = 75;
+
   /** Holds the largest generated run. Exhausting a smaller heap is the worker's fault. */
   static final long FULL_HEAP_BYTES = 1_000 * MIB;
+
+  /** For the worker's own JVM and the kernel. With 10% of 4 GiB, the machine thrashed first. */
+  private static final int RESERVED_PERCENT = 15;
 
   private static final long MIN_MEMORY_BYTES = 1_700 * MIB;
   private static final long MIN_HEAP_BYTES = 512 * MIB;
@@ -28,7 +34,8 @@ public final class MemoryBudget {
    */
   static long computeExecutorLimit(long heapBytes, long memoryBytes) {
     return Math.min(
-        heapBytes + Math.max(heapBytes / 2, MIN_NON_HEAP_BYTES), memoryBytes - WORKER_JVM_BYTES);
+        heapBytes + Math.max(heapBytes / 2, MIN_NON_HEAP_BYTES),
+        memoryBytes - Math.max(WORKER_JVM_BYTES, memoryBytes * RESERVED_PERCENT / 100));
   }
 
   /** Throws {@link IllegalArgumentException} if the user's -Xmx is too small. */

@@ -27,9 +27,11 @@ final class MemoryBudgetTest {
   @Test
   void leavesRoomForWorkerBesideExecutor() {
     assertThat(MemoryBudget.computeExecutorLimit(2_458L << 20, 4_096L << 20))
+        .isEqualTo((4_096L << 20) - (4_096L << 20) * 15 / 100);
+    assertThat(MemoryBudget.computeExecutorLimit(2_458L << 20, 8_192L << 20))
         .isEqualTo(3_687L << 20);
     assertThat(MemoryBudget.computeExecutorLimit(1_020L << 20, 1_700L << 20))
-        .isEqualTo(1_450L << 20);
+        .isEqualTo(1_445L << 20);
     assertThat(MemoryBudget.computeExecutorLimit(512L << 20, 64L << 30)).isEqualTo(1_536L << 20);
   }
 }
