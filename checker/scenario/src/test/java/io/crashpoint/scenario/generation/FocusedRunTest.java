@@ -116,7 +116,7 @@ class FocusedRunTest {
   void racesRelyOnANewVoterThatWasCutOff() {
     assertThat(listActions(Generator.RACES))
         .anyMatch(
-            text -> text.contains("change_voters rejection block commit isolate settle_majority"));
+            text -> text.contains("change_voters message block commit isolate settle_majority"));
   }
 
   /** Returns the actions of each scenario as words, with the event in place of a wait for it. */
