@@ -152,7 +152,7 @@ public final class Distribution {
     DEPOSITION(Role.ACTIVITY, 3, FaultSettings.LEADER_CHANGES),
     FAILOVER(Role.ACTIVITY, 2, FaultSettings.LEADER_CHANGES),
     BACKLOG(Role.ACTIVITY, 1, FaultSettings.PAUSES),
-    HANDOVER(Role.ACTIVITY, 1, FaultSettings.LEADER_CHANGES),
+    HANDOVER(Role.ACTIVITY, 2, FaultSettings.LEADER_CHANGES),
     REPLACEMENT(Role.ACTIVITY, 1, FaultSettings.VOTER_CHANGES),
     RECOVERY(Role.ACTIVITY, 2, FaultSettings.CRASHES),
 
