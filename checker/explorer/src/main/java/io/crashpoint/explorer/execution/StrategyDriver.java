@@ -51,6 +51,7 @@ final class StrategyDriver implements RunListener {
   @Override
   public void onStep(int index, long timeMicros) {
     stepIndex = index;
+    observer.onStep(index, timeMicros);
   }
 
   @Override
