@@ -1,8 +1,5 @@
 package io.crashpoint.explorer;
 
-import io.crashpoint.scenario.seed.Branch;
-import java.util.List;
-
 /**
  * What a run reports beside its verdict and its features.
  *
@@ -12,15 +9,6 @@ import java.util.List;
  * @param sequenceKeys the keys of the new {@link Feature.Kind#EVENT_SEQUENCE} features
  * @param work the counted cost of the run and its probes, in units of about a microsecond
  */
-public record RunFeedback(
-    boolean scalable,
-    long[] siteKeys,
-    long[] sequenceKeys,
-    long work,
-    List<Branch> splitPoints) {
-  public RunFeedback(boolean scalable, long[] siteKeys, long[] sequenceKeys, long work) {
-    this(scalable, siteKeys, sequenceKeys, work, List.of());
-  }
-
+public record RunFeedback(boolean scalable, long[] siteKeys, long[] sequenceKeys, long work) {
   public static final RunFeedback NONE = new RunFeedback(false, new long[0], new long[0], 0);
 }

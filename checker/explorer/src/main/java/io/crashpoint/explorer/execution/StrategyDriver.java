@@ -51,7 +51,6 @@ final class StrategyDriver implements RunListener {
   @Override
   public void onStep(int index, long timeMicros) {
     stepIndex = index;
-    observer.onStep(index, timeMicros);
   }
 
   @Override

@@ -3,14 +3,10 @@ package io.crashpoint.explorer.feedback;
 import io.crashpoint.explorer.Feature;
 import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.probe.KnownFeatures;
-import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
 
 /**
  * Collects the event sequences of one run. A sequence is the kinds of four successive state changes
@@ -42,8 +38,6 @@ public final class EventSequences {
 
   private final int[] sequencesByNode = new int[NodeSet.MAX_NODE_COUNT];
   private final KnownFeatures features;
-  private final Set<Branch> splitPoints = new LinkedHashSet<>();
-  private int stepIndex;
 
   public EventSequences(SearchState state) {
     features = new KnownFeatures(state);
@@ -54,20 +48,9 @@ public final class EventSequences {
     Kind kind = classifyEvent(event);
     if (kind != Kind.OTHER && kind.ordinal() != (sequencesByNode[node] & KIND_MASK)) {
       sequencesByNode[node] = (sequencesByNode[node] << KIND_BITS | kind.ordinal()) & SEQUENCE_MASK;
-      if (features.addFeature(
-          new Feature(Feature.Kind.EVENT_SEQUENCE, Digests.combine(0, sequencesByNode[node])))) {
-        splitPoints.add(new Branch(stepIndex + 1, node, 0));
-      }
+      features.addFeature(
+          new Feature(Feature.Kind.EVENT_SEQUENCE, Digests.combine(0, sequencesByNode[node])));
     }
-  }
-
-  public void startStep(int index) {
-    stepIndex = index;
-  }
-
-  /** Returns the end of each step in which a node had a new sequence. */
-  public List<Branch> listSplitPoints() {
-    return List.copyOf(splitPoints);
   }
 
   /** Returns the keys of the sequences that the run's {@link SearchState} did not know. */

@@ -7,7 +7,6 @@ import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.coverage.CoverageSite;
 import io.crashpoint.sandbox.coverage.LibraryCoverage;
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
-import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.simulator.fault.InjectedFault;
@@ -74,15 +73,6 @@ public final class RunObserver implements RunListener, AutoCloseable {
   /** Returns the keys of the event sequences that the campaign did not know. */
   public long[] listSequenceKeys() {
     return sequences.listNewKeys();
-  }
-
-  @Override
-  public void onStep(int stepIndex, long timeMicros) {
-    sequences.startStep(stepIndex);
-  }
-
-  public List<Branch> listSplitPoints() {
-    return sequences.listSplitPoints();
   }
 
   @Override

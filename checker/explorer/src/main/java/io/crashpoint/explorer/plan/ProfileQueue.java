@@ -39,17 +39,11 @@ final class ProfileQueue {
   /** The class of a scaled run, or of one from the baseline. */
   static final long DERIVED_CLASS_HASH = 2;
 
-  private static final int SPLITS_PER_POINT = 8;
-
   private final CampaignConfig config;
   private final int profileIndex;
   private final List<Integer> generatorWeights;
   private final RandomStream random;
   private final ArrayDeque<PlannedRun> required = new ArrayDeque<>();
-
-  /** The newest go first, because later discoveries are rarer. */
-  private final ArrayDeque<PlannedRun> splits = new ArrayDeque<>();
-
   private final Frontier crashes = new Frontier();
   private final Frontier ioErrors = new Frontier();
 
@@ -113,15 +107,6 @@ final class ProfileQueue {
     (crash ? crashes : ioErrors).addEntry(new PlannedRun(child, candidate.stateKey().classHash()));
   }
 
-  /** Queues runs that repeat {@code parent} through {@code point}. */
-  void addSplits(Schedule parent, Branch point) {
-    for (int count = 0; count < SPLITS_PER_POINT; count++) {
-      Branch branch = new Branch(point.stepCount(), point.node(), -1 - random.nextInt(1 << 14));
-      splits.addFirst(
-          new PlannedRun(parent.withBranch(branch).withOptionalFaults(), DERIVED_CLASS_HASH));
-    }
-  }
-
   private Branch createBranch(CorpusCandidate candidate) {
     return new Branch(
         candidate.stepIndex() + 1, candidate.fault().address().node(), random.nextInt(1 << 14));
@@ -150,9 +135,6 @@ final class ProfileQueue {
       return required.remove();
     }
 
-    if (!splits.isEmpty() && random.drawPercent(config.getLong(Option.SPLIT_PERCENT))) {
-      return splits.remove();
-    }
     if (focusPermitted && random.drawPercent(config.getLong(Option.FOCUSED_PERCENT))) {
       return new PlannedRun(createSchedule(focusedGenerator.get()), 0);
     }

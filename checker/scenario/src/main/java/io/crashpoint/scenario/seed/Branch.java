@@ -6,9 +6,4 @@ package io.crashpoint.scenario.seed;
  *
  * @param variant seeds those steps
  */
-public record Branch(int stepCount, int node, int variant) {
-  /** Returns whether this disturbs the node in place of a follow-up. */
-  public boolean isSplit() {
-    return variant < 0;
-  }
-}
+public record Branch(int stepCount, int node, int variant) {}
