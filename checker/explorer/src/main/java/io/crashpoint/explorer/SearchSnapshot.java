@@ -15,6 +15,6 @@ public record SearchSnapshot(
     long runCount,
     List<Integer> generatorWeights) {
   public static SearchSnapshot createEmpty() {
-    return new SearchSnapshot(new FeatureCounts(), List.of(), 0, Generator.DEFAULT_WEIGHTS);
+    return new SearchSnapshot(new FeatureCounts(), List.of(), 0, Generator.FIRST_WEIGHTS);
   }
 }

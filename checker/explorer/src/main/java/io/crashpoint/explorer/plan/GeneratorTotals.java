@@ -9,18 +9,18 @@ import java.util.function.LongPredicate;
 
 /**
  * What each generator of a campaign has cost and found, and the weights that follow from it. A
- * generator's weight is its default, scaled by its recent discoveries for each unit of work. Work
+ * generator's weight is its late weight, scaled by its recent discoveries for each unit of work. Work
  * is counted, so the weights are a function of the merged tasks (journal/generator-shares.md).
  */
 public final class GeneratorTotals {
   /** {@code sequenceCount} counts the event sequences that {@code generator} reached first. */
   public record Row(Generator generator, long runCount, long sequenceCount) {}
 
-  /** A campaign keeps the default weights for this many runs, in which shallow bugs are found. */
-  static final long MIN_ADAPTIVE_RUN_COUNT = 2_000;
+  /** A campaign keeps its first weights for this many runs, in which shallow bugs are found. */
+  private static final long MIN_ADAPTIVE_RUN_COUNT = 1_000;
 
   /** Bounds the scale both ways, because some bugs show in no event sequence. */
-  static final double MAX_FACTOR = 4;
+  private static final double MAX_FACTOR = 2;
 
   /** Damps the factor of a generator from which few discoveries are expected. */
   private static final double PRIOR_DISCOVERY_COUNT = 5;
@@ -68,13 +68,13 @@ public final class GeneratorTotals {
     double work = 0;
     double discoveryCount = 0;
     for (Generator generator : Generator.values()) {
-      if (generator.weight > 0) {
+      if (generator.lateWeight > 0) {
         work += recentWork[generator.ordinal()];
         discoveryCount += recentDiscoveryCounts[generator.ordinal()];
       }
     }
     if (work == 0 || Arrays.stream(runCounts).sum() < MIN_ADAPTIVE_RUN_COUNT) {
-      return Generator.DEFAULT_WEIGHTS;
+      return Generator.FIRST_WEIGHTS;
     }
 
     List<Integer> weights = new ArrayList<>();
@@ -84,7 +84,7 @@ public final class GeneratorTotals {
           (recentDiscoveryCounts[generator.ordinal()] + PRIOR_DISCOVERY_COUNT)
               / (expectedCount + PRIOR_DISCOVERY_COUNT);
       double boundedFactor = Math.max(1 / MAX_FACTOR, Math.min(MAX_FACTOR, factor));
-      weights.add((int) (WEIGHT_SCALE * generator.weight * boundedFactor));
+      weights.add((int) (WEIGHT_SCALE * generator.lateWeight * boundedFactor));
     }
     return weights;
   }

@@ -97,7 +97,7 @@ public final class SearchPlan {
   public List<SearchTask> startSearch(CampaignConfig config) {
     RandomStream random = new RandomStream(config.getLong(Option.SEED), "scenarios", 0);
     IntFunction<PlannedRun> createFreshRun =
-        index -> new ProfileQueue(config, index, Generator.DEFAULT_WEIGHTS, random).chooseRun();
+        index -> new ProfileQueue(config, index, Generator.FIRST_WEIGHTS, random).chooseRun();
     List<PlannedRun> runs = new ArrayList<>();
     for (int index = 0; index < config.profiles().size(); index++) {
       Profile profile = config.profiles().get(index);

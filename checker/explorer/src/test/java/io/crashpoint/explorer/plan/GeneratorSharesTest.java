@@ -28,7 +28,7 @@ class GeneratorSharesTest {
     long countRuns(Generator generator, int firstRunId) {
       return generatorsByRunId.stream()
           .skip(firstRunId)
-          .limit(2_000)
+          .limit(1_000)
           .filter(generator::equals)
           .count();
     }
@@ -74,12 +74,23 @@ class GeneratorSharesTest {
     return createPass(1_000, getGenerator(run) == Generator.CYCLE ? run.runId() : -1);
   }
 
+  private static Outcome runWithEqualYields() {
+    return runCampaign(0, run -> createPass(1_000, run.runId()));
+  }
+
+  @Test
+  void lateRunsFavorDeepGenerators() {
+    Outcome outcome = runWithEqualYields();
+
+    assertThat(outcome.countRuns(Generator.HISTORIES, 0)).isLessThan(200);
+    assertThat(outcome.countRuns(Generator.HISTORIES, 10_000)).isGreaterThan(400);
+  }
+
   @Test
   void lateRunsFavorTheGeneratorThatStillDiscovers() {
     Outcome outcome = runCampaign(0, GeneratorSharesTest::discoverInCycles);
 
-    assertThat(outcome.countRuns(Generator.CYCLE, 0)).isLessThan(300);
-    assertThat(outcome.countRuns(Generator.CYCLE, 10_000)).isGreaterThan(600);
+    assertThat(outcome.countRuns(Generator.CYCLE, 10_000)).isGreaterThan(2 * runWithEqualYields().countRuns(Generator.CYCLE, 10_000));
     assertThat(Generator.values())
         .filteredOn(generator -> generator.weight > 0)
         .allMatch(generator -> outcome.countRuns(generator, 10_000) > 10);
@@ -88,12 +99,9 @@ class GeneratorSharesTest {
   @Test
   void equalDiscoveriesAtHigherCostLowerTheShare() {
     Outcome outcome =
-        runCampaign(
-            0,
-            run -> createPass(getGenerator(run) == Generator.MIXED ? 20_000 : 1_000, run.runId()));
+        runCampaign(0, run -> createPass(getGenerator(run) == Generator.MIXED ? 20_000 : 1_000, run.runId()));
 
-    assertThat(outcome.countRuns(Generator.MIXED, 10_000))
-        .isLessThan(outcome.countRuns(Generator.MIXED, 0) / 3);
+    assertThat(outcome.countRuns(Generator.MIXED, 10_000)).isLessThan(runWithEqualYields().countRuns(Generator.MIXED, 10_000) / 2);
   }
 
   @Test
