@@ -24,8 +24,27 @@ describes what deep bugs need: one activity that follows another before it has e
 Each task reports, for each generator, its counted work and the sequences and symptoms that its snapshot lacked. The merge credits each to the
 first task in merge order, and the next snapshot carries the weights. So they are a function of the inputs, on a fleet too. CPU time would not be.
 
-A weight is the default times the generator's recent discoveries over those that its work predicts, bounded to a factor of four either way.
-The bound is needed because a leak or an overflow shows in no sequence. The first 2,000 runs keep the defaults, which were tuned for them.
+A weight is a base weight times the generator's recent discoveries over those that its work predicts, bounded to a factor of two either way.
+The first 1,000 runs have fixed weights, which suit shallow bugs.
+
+The first version had one set of weights and a factor of four. In 16,699 runs of the good library, it raised repeated races from 9% of the runs to 17%,
+and lowered large sizes and cycles from 16% to 10%. But it lowered [histories](deep-search.md) from 12% to 7%, although they find most deep mutants:
+a sequence of one node does not show how logs diverge. So the measure is a weak guide. The later runs now have base weights of their own, chosen with sight of
+`mutants/deep/tuning`, and the bound is tighter. The gain of the adaptive factor alone was not measured.
+
+The price is that a bug which only the older generators reach takes about twice as long after the first 1,000 runs.
+
+## Splitting
+
+A split run repeats a passing run up to a rare state, disturbs that node, and goes on. It lost twice, and is removed.
+
+| Version | Detections for each CPU second, against fresh seeds |
+|---|---|
+| A prototype on 0.4.0: at the exact event, by rare combinations of node predicates, 60% of the runs | 0.70 (0.49 to 1.05) for the whole campaign on ten hard mutants; 1.8 on nine that its author had read |
+| The same by rare branches of the library | 151 detections against 320 |
+| Commit SPLIT: after the step with a new event sequence, eight runs each | 39 detections against 236, in 250 s each, on 25 hard and deep mutants. Their geometric mean is 0.30 |
+
+A split costs as much as a fresh run, because it repeats its prefix. The prototype reached 26% more node states, and no more bugs. No campaign lasted over minutes.
 
 ## Guided runs
 

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a score on upstream bugs](../second-upstream-score.md)
-- Test: none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release
+- Test: `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release
 
 ## Symptom
 
@@ -11,16 +11,20 @@ The campaign missed 6 of 12 blind bugs, and 3 of 24 known ones. Three of those n
 
 ## Cause
 
-Each was searched for about five CPU minutes, and the matching violations were replayed on a build with a model-written fix.
-
-| Bug | Runs | Result |
+| Bug | What its upstream fix shows that it needs | The generated kind |
 |---|---|---|
-| RATIS-2044 | 533 | Unanswered requests [are now reported](adapters-ignore-unanswered-requests.md). The two runs without an answered read also stall with the fix. It needs a preemption inside a read while its leader steps down |
-| RATIS-2906 | 246 | The fix changes two violating runs, and neither passes. It needs an asynchronous flush and a power loss at the first entry |
-| RATIS-2274 | 179 | The fix changes no stall. It needs a new voter that counts as caught up without the configuration, and then a quorum that needs its vote. Four scripts did not produce that |
-| jgroups-raft #280 | 647 | The fix changes two stalls, and neither passes. The winner must leave the view between its election and the announcement. A script with a clean stop after the vote gave 40 stalls, none of which the fix changes |
+| RATIS-2044 | A read that registers just after its leader has stepped down and failed the waiting reads | `HANDOVER`: requests arrive a few messages apart throughout a transfer |
+| RATIS-2906 | An asynchronous flush, and a power loss after the first entry, or after one that replaced a flushed entry | A fault in a cluster's first election or entry; histories, which overwrite flushed entries |
+| RATIS-2274 | A new voter that has answered once but has no entry, and then an election that needs its vote | `REPLACEMENT`: the new voter is cut off after a few messages, and then the leader fails |
+| jgroups-raft #280 | The winner leaves the view while the coordinator's voting thread is suspended before its announcement | `FAILOVER`, now also repeated |
 
 ## Fix
 
-None yet. No missing kind of fault is known for them, and these campaigns were a fifth as long as those of the score. The check that RATIS-2274
-needs [was off after a voter change](majority-unchecked-after-voter-change.md), and now runs.
+The situations are generated. Each race was run as the only activity for 150 CPU seconds, and the matching violations were replayed with the upstream fix.
+
+| Bug | Result |
+|---|---|
+| RATIS-2044 | Detected. 12 runs on 3.0.1, without storage faults, left a read unanswered. With the fix none does, and 9 pass. A default campaign has this activity in few runs, and was not measured |
+| RATIS-2906 | Not run again. On 3.3.1 it shares its symptom with R19; R11 is its first half |
+| RATIS-2274 | Not detected. Below claim level `LOG`, `MajorityCheck` requires a quorum of every voter set that was ever requested. A majority that needs the new voter is never one, so the check is skipped. It would have to forget the sets that an acknowledged change has replaced |
+| jgroups-raft #280 | Not credited. The fix changes the thread schedule, so a replay that differs proves nothing |

@@ -9,8 +9,8 @@ import java.util.function.LongPredicate;
 
 /**
  * What each generator of a campaign has cost and found, and the weights that follow from it. A
- * generator's weight is its late weight, scaled by its recent discoveries for each unit of work. Work
- * is counted, so the weights are a function of the merged tasks (journal/generator-shares.md).
+ * generator's weight is its late weight, scaled by its recent discoveries for each unit of work.
+ * Work is counted, so the weights are a function of the merged tasks (journal/generator-shares.md).
  */
 public final class GeneratorTotals {
   /** {@code sequenceCount} counts the event sequences that {@code generator} reached first. */

@@ -90,7 +90,8 @@ class GeneratorSharesTest {
   void lateRunsFavorTheGeneratorThatStillDiscovers() {
     Outcome outcome = runCampaign(0, GeneratorSharesTest::discoverInCycles);
 
-    assertThat(outcome.countRuns(Generator.CYCLE, 10_000)).isGreaterThan(2 * runWithEqualYields().countRuns(Generator.CYCLE, 10_000));
+    assertThat(outcome.countRuns(Generator.CYCLE, 10_000))
+        .isGreaterThan(2 * runWithEqualYields().countRuns(Generator.CYCLE, 10_000));
     assertThat(Generator.values())
         .filteredOn(generator -> generator.weight > 0)
         .allMatch(generator -> outcome.countRuns(generator, 10_000) > 10);
@@ -99,9 +100,12 @@ class GeneratorSharesTest {
   @Test
   void equalDiscoveriesAtHigherCostLowerTheShare() {
     Outcome outcome =
-        runCampaign(0, run -> createPass(getGenerator(run) == Generator.MIXED ? 20_000 : 1_000, run.runId()));
+        runCampaign(
+            0,
+            run -> createPass(getGenerator(run) == Generator.MIXED ? 20_000 : 1_000, run.runId()));
 
-    assertThat(outcome.countRuns(Generator.MIXED, 10_000)).isLessThan(runWithEqualYields().countRuns(Generator.MIXED, 10_000) / 2);
+    assertThat(outcome.countRuns(Generator.MIXED, 10_000))
+        .isLessThan(runWithEqualYields().countRuns(Generator.MIXED, 10_000) / 2);
   }
 
   @Test

@@ -35,8 +35,8 @@ public enum Generator {
   /** Its share of the focused runs at the start of a campaign. */
   public final int weight;
 
- /** The base of its share once the shallow bugs are found (journal/generator-shares.md). */
- public final int lateWeight;
+  /** The base of its share once the shallow bugs are found (journal/generator-shares.md). */
+  public final int lateWeight;
 
   /** A profile that gives this setting gets {@link #RACES} in place of this generator. */
   @SuppressWarnings("ImmutableEnumChecker") // A setting is immutable.
@@ -47,7 +47,7 @@ public enum Generator {
 
   Generator(int weight, int lateWeight, Setting<Long> setting, int minRaceCount, int maxRaceCount) {
     this.weight = weight;
- this.lateWeight = lateWeight;
+    this.lateWeight = lateWeight;
     this.setting = setting;
     this.minRaceCount = minRaceCount;
     this.maxRaceCount = maxRaceCount;

@@ -261,8 +261,10 @@ final class RaceParts {
     createActions(leader).addLeadership();
     steps.addStep(new Step.Write(1));
     voterChanges.addReplacement(node, leader.plus(otherSpare));
-    steps.addStep(new Step.WaitFor(Trigger.MESSAGE, node, random.drawBetween(2, 6), steps.drawElectionSpan(), false));
- steps.addStep(new Step.Block(ALL, node));
+    steps.addStep(
+        new Step.WaitFor(
+            Trigger.MESSAGE, node, random.drawBetween(2, 6), steps.drawElectionSpan(), false));
+    steps.addStep(new Step.Block(ALL, node));
     steps.addStep(new Step.WaitFor(Trigger.COMMIT, leader, 2, steps.drawElectionSpan(), false));
     if (steps.drawOption(USUALLY, FaultSettings.MAJORITY_PERCENT)) {
       steps.addStep(new Step.Isolate(leader));

@@ -1,0 +1,79 @@
+# Generators for deep bugs
+
+## Problem
+
+The goal was a third of release 0.4.0's CPU time to a bug that needs over 20,000 runs. On ten hard mutants, that release was only 1.5 times as fast
+as `random`. A reading of those mutants suggested one pattern: a second disturbance of a node that has not finished with the first.
+
+## Method
+
+A harness ran fresh seeds of several generators in one JVM, at equal thread CPU time, on a library with many mutants. A violation counted for the mutants
+that showed it alone. Options were on in a random half of the runs. A *yield* is the geometric mean, over mutants, of detections over those that the CPU share predicts.
+The machine was overloaded, so a run cost 22 to 45 ms. A count below ten is very noisy.
+
+## The first guess was wrong
+
+Three generators were built before any deep mutant existed, and tried on 29 hard mutants of the other sets, for 126 s each.
+
+| Generator | Idea | Yield |
+|---|---|---|
+| The mixture of 0.4.0 | | 1.10 |
+| Repetition | One activity of one node is interrupted two to five times | 0.77 |
+| Chain | One or two activities, two interruptions and three overlaps, in any order | 0.76 |
+| Terms | Random elections, partitions and requests, without a model | 0.69 |
+
+Those mutants are what the old templates were tuned on. An earlier prototype of repetition had 0.71 on ten of them, and 2.6 on nine that its author had only read.
+
+Then came `mutants/deep/tuning`. Only two of its nine mutants need a repeated disturbance of one node. Most need successive leaders that commit nothing,
+as in Figure 8 of the Raft paper. No template had a leader whose entries reach other nodes than those that elected it.
+
+## Histories
+
+`elect` ends with the task in which the winner takes office, so a `block` right after it decides who gets the first entry. A history is three to seven such rounds.
+A random choice of the next leader often names one that cannot win. So `PlannedLogs` simulates the logs as intended, which costs microseconds and needs no feedback.
+It is only a guess: a quarter of the elections still time out, and later rounds then miss. So a history is short, and a run has several.
+
+| Detections | Mixture of 0.4.0, 66 s | Terms, 66 s | Repeated races, 350 s | Histories, 350 s | With later options, 700 s |
+|---|---|---|---|---|---|
+| `abandoned-change-restores-inherited-joint-configuration` | 0 | 0 | 0 | 33 | 67 |
+| `deeper-truncation-keeps-configuration` | 0 | 1 | 0 | 3 | 37 |
+| `late-first-append-restores-initial-voters` | 0 | 0 | 2 | 1 | 0 |
+| `overwritten-entry-never-accepted-again` | 0 | 3 | 2 | 443 | Left out |
+| `recovered-rollback-configuration-lacks-learners` | 0 | 0 | 0 | 7 | 8 |
+| `restored-configuration-entry-ignored` | 0 | 0 | 0 | 52 | 180 |
+| `snapshot-below-truncation-point-skipped` | 0 | 0 | 0 | 6 | 17 |
+| `snapshot-skipped-for-log-of-higher-term` | 0 | 0 | 0 | 0 | 0 |
+| `superseded-restore-skipped-before-its-commands` | 0 | 0 | 20 | 0 | 5 |
+
+| Option of a history | Yield with it, over without | Kept |
+|---|---|---|
+| A round ends with entries that reach nobody | 1.59 | Yes |
+| Half of the rounds end early, at an event | 1.29 | Yes |
+| Reads on all nodes | 1.15 | Yes |
+| A new leader after most rounds without a quorum | 1.13 | Yes |
+| Removals in place of additions | 1.06 | Yes |
+| A round ends within an install | 0.92 | Yes, for breadth |
+| A failed election before a round | 0.82 | At half that rate, for breadth |
+| Two more committing rounds | 0.94 | No |
+| Candidates drawn by distinct log | 0.92 | No |
+| At most four rounds; at most twelve | 0.92; 0.88 | No |
+| Features in up to 70% of the rounds | 0.89 | No |
+| Three voters | 0.43 to 0.49 | A sixth of the runs |
+
+Repetition and chain became one generator, `addRepeatedRace`. Its options were judged on 24 detections, so most are drawn for each race.
+Up to three waits in an attempt gave 2.2, and frequent overlaps 1.5. Terms was dropped; it was never committed.
+
+## Real libraries
+
+Symptoms for each CPU second, without masks, so most runs ended at an old bug:
+
+| Library, about 130 s each | Mixture of 0.4.0 | Repeated races | Histories |
+|---|---|---|---|
+| Ratis | 0.82 | 0.98 | 0.92 |
+| SOFAJRaft | 0.96 | 0.86 | 0.89 |
+
+So the new generators neither gain nor lose there. On Ratis only histories showed `saved-entry-lost` (4 runs) and `wrong-apply` (3). Those runs were not attributed.
+
+## Bugs that upstream has fixed
+
+Each fix was read, and the kind of situation that it needs became a part of races. [The bug's record](bugs/upstream-bugs-are-missed.md) has the results.
