@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -18,7 +19,7 @@ import java.util.regex.Pattern;
  */
 record ReportPaths(Path submittedFindings, Path downloadedFindings, Collection<String> fileNames) {
   String rewriteTerminalReport(String text) {
-    return replaceFindingPaths(text, ReportPaths::formatReplayArguments)
+    return replaceCommands(text, UnaryOperator.identity())
         .replace(
             submittedFindings.resolveSibling(OutputDirectory.HTML).toString(),
             downloadedFindings.resolveSibling(OutputDirectory.HTML).toString());
@@ -31,12 +32,18 @@ record ReportPaths(Path submittedFindings, Path downloadedFindings, Collection<S
     }
     String text = new String(content, StandardCharsets.UTF_8);
     if (name.endsWith(".json")) {
-      text = replaceFindingPaths(text, file -> escapeJson(formatReplayArguments(file)));
+      text = replaceCommands(text, ReportPaths::escapeJson);
       text = replaceFindingPaths(text, file -> "\"config\" : \"" + escapeJson(file.toString()));
     } else {
-      text = replaceFindingPaths(text, file -> escapeXml(formatReplayArguments(file)));
+      text = replaceCommands(text, ReportPaths::escapeXml);
     }
     return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private String replaceCommands(String text, UnaryOperator<String> escaper) {
+    return replaceFindingPaths(
+        replaceFindingPaths(text, file -> escaper.apply(formatReplayArguments(file))),
+        file -> escaper.apply(ReplayCommands.formatExplainCommand(formatReplayArguments(file))));
   }
 
   /** {@code formatter} neither quotes nor escapes an id, so one pass finds the files of all ids. */
