@@ -5,11 +5,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | Bug | State | Test |
 |---|---|---|
 | [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | open | `HandshakeTest.runsEveryHandshakeAtOnceBecauseOfOpenBug` shows only the suspected cause. `benchmarks/fleet-load` shows the symptom beside other work that oversubscribes the cores four times |
-| [A probe on ZooKeeper is judged by history that was saved after its crash point](probe-is-judged-by-later-history.md) | open | none yet |
-| [A restore from a directory that lacks a file succeeds, and its cluster never becomes ready](restore-without-file-is-never-ready.md) | open | `ReplicatedDatabaseTest.restoreFromFollowerWithoutFileIsNotReadyBecauseOfOpenBug` |
-| [`--time-limit` does not end a run that is busy in a workload's code](time-limit-waits-for-busy-workload.md) | open | none yet |
-| [A loss of what a restore tool wrote is not traced to its missing sync](unsynced-write-of-a-tool-is-not-traced.md) | open | `CauseIT.failsToTraceAnUnsyncedWriteOfTheRestoreToolBecauseOfOpenBug` |
-| [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | none in CI; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
+| [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
@@ -58,6 +54,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Some checks could never fire on the third-party adapters, and counted as passed](checks-that-never-fire-on-adapters.md) | fixed | `RuleCoverageIT` |
 | [Confirming on many threads could exhaust the memory](child-jvms-exhaust-memory.md) | fixed | `ReplayJvmPoolIT.manyThreadsShareTwoChildJvms` |
 | [A pure helper made a class nested in an enum shared](class-nested-in-enum-shares-node-state.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
+| [Violations of linearizability with one sub-case shared a signature](client-anomalies-share-a-signature.md) | fixed | `ClientLevelTest.laterReadsTellBugsWithOneSubCaseApart` |
 | [Clock reads in `forEach` or `removeIf` become a stall](clock-reads-in-for-each-become-stall.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [`System.nanoTime` did not advance across a sync](clock-stands-still-in-sync.md) | fixed | `ExecutorTasksTest.clockAdvancesAcrossSync` |
 | [A closed directory stream still returned its entries](closed-directory-stream-lists.md) | fixed | `DirectoryStreamTest.iteratesLazilyAsOnTheRealFileSystem` |
@@ -140,8 +137,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Exceptions whose message is an error code shared one signature](error-code-message-merges-findings.md) | fixed | `FailureClassifierTest.reasonsWithOneErrorCodeHaveDifferentSites` |
 | [A killed thread made a run an error](escape-of-killed-thread.md) | fixed | `NodeThreadsTest.escapeOfAThreadThatCaughtItsKillIsIgnored` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
+| [Any event keeps a busy loop across threads at full speed](events-keep-a-loop-across-threads-at-full-speed.md) | fixed | `LongLoopTest.loopThatEndsPasses`, with `writeWhileWorkersRestart` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
+| [Executors exceed a worker's 4 GiB on Ratis, and the kernel kills some first](executor-keeps-freed-memory.md) | fixed | `FleetTest.executorNearItsLimitReleasesFreedNativeMemory`, `MemoryBudgetTest` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
@@ -281,6 +280,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
+| [A run that lists the system properties depended on the JVM](listed-properties-depend-on-the-jvm.md) | fixed | `RunIndependenceTest.listedPropertiesDoNotDependOnTheJvm` |
 | [A node that was restored with its trace from a live backup repeated an incarnation](live-backup-repeats-incarnation.md) | fixed | `TraceFileTest.advancesIncarnationAfterLiveBackup`, `ClockIncarnationTest.acceptsARolledBackDisk` |
 | [A file copy of a running 0.3.0 store was trusted](live-copy-of-earlier-store-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -303,6 +303,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
 | [Below claim level `log`, a recovery without an applied voter change passed](lost-voter-change-passes-below-log.md) | fixed | `ClientReplyTest.findsALostChangeWithoutALog` |
 | [`settle_under_load` blamed the bundled library at a low bandwidth](low-bandwidth-load-check-false-alarm.md) | fixed | `MissedBugsIT.reportsSaturatedLinkAsInconclusive` |
+| [A team cannot attach to its campaign after its highest priority was lowered](lowered-priority-prevents-attaching.md) | fixed | `FleetSharingTest.attachesAfterHighestPriorityWasLowered` |
 | [A voter change turned off the majority check below claim level LOG](majority-unchecked-after-voter-change.md) | fixed | `RatisIT.checksOnlyAMajorityOfEveryRequestedVoterSet` |
 | [A night with about 670 findings had no verdict and no finding files](many-findings-cost-the-verdict.md) | fixed | `CampaignTasksIT.noMergeTransfersTheFilesOfAFinding` |
 | [Requests with many short headers exhausted the heap](many-short-headers-exhaust-heap.md) | fixed | `HttpConnectionTest.limitsHeaderCount` |
@@ -350,6 +351,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A coordinator dropped the notice that a run is overdue](overdue-notice-dropped.md) | fixed | `ExchangeDeliveryTest.reportsOverdueRetryToWorkerThatWaitsForAnotherTask` |
 | [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The harness repaired a durable state from the node's own snapshot](own-snapshot-repairs-durable-state.md) | fixed | `DurableWorkloadIT.reportsStoreThatIsNotFlushed` |
+| [A progress check takes its own writes for a download, and waits ten times too long](own-writes-prolong-a-progress-wait.md) | fixed | `DiskGrowthTest` |
 | [`Package.getImplementationVersion` was null](package-version-is-null.md) | fixed | `HostIndependenceTest.packageHasVersionOfItsJar` |
 | [A long campaign left the list page when it stopped](page-omits-just-stopped-campaign.md) | fixed | `LedgerTest.listsCampaignThatStoppedLastFirst` |
 | [A page's reload interrupted the browser test](page-reload-interrupts-browser-test.md) | fixed | `report/src/test/browser/fleet.test.js` |
@@ -379,6 +381,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
 | [The cluster did not repeat the second crash of a probe](probe-has-other-random-stream.md) | fixed | `ProbeEnvironmentTest.clusterRepeatsASecondCrashInARecoveryWithRandomCalls` |
 | [A probe passed a workload state that was wrong or behind its flush](probe-ignores-workload-state.md) | fixed | `DurableWorkloadIT.probeJudgesWorkloadState` |
+| [A probe on ZooKeeper is judged by history that was saved after its crash point](probe-is-judged-by-later-history.md) | fixed | `ServerReadBackTest.tellsWhetherOnlyLaterHistoryMakesARecoveryWrong`, `ViolationReviewTest.refutedProbeIsDeferredOnlyIfItNeedsLaterHistory` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
 | [An append request that was queued across a step down raised a false alarm](queued-append-after-step-down-false-alarm.md) | fixed | `SingleGapTest.infersNoLeadershipFromARequestQueuedBeforeAStepDown` |
 | [The default campaign lacked the schedules of three upstream bugs](races-lack-three-schedules.md) | fixed | `FocusedRunTest.racesQueueSeparateWritesOnAStalledNode`, `FocusedRunTest.racesReconnectADeposedLeaderBeforeItsFollowers`, `FocusedRunTest.racesFailASecondNodeDuringAnElection` |
@@ -405,6 +408,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A power loss during recovery tore both the log and an index slot](repair-tears-beside-unsynced-slot.md) | fixed | `InterruptedRepairIT.restartsAfterTornRepairBesideUnsyncedSlot` |
+| [A repeated deletion hides the failed recovery of a half-deleted replica](repeated-deletion-hides-failed-recovery.md) | fixed | `SeveralGroupsIT.requestToARestartedHostFollowsItsRecovery` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
 | [A repeated upload was acknowledged with one copy of its file](repeated-upload-has-one-copy.md) | fixed | `ReplicatedDatabaseTest.repeatedUploadReachesMajorityAgain`, `repeatedTransactionPushesItsFileAgain` |
 | [The repetition of a preempted straggler was stopped early](repetition-inherits-preemption.md) | fixed | `StalledTasksTest.doesNotStopRepetitionOfPreemptedStraggler` |
@@ -427,6 +431,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A restore from a directory that lacks a file succeeds, and its cluster never becomes ready](restore-without-file-is-never-ready.md) | fixed | `LostFilesTest` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
 | [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
 | [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -455,6 +460,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A scripted `settle_under_load` ran without the load settings](scripted-load-check-lacks-load-settings.md) | fixed | `GivenSettingsTest.scriptedLoadCheckDefaultsToTheLoadSettings` |
 | [A campaign passed without running a script](scripted-profile-never-runs.md) | fixed | `RequiredRunsTest.scriptWithASmallWeightIsRun`, `RequiredRunsTest.scenarioThatExceedsTheRunCountPreventsAPass` |
 | [A sweep skipped second crashes after new promises](second-crash-ignores-new-promises.md) | fixed | `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`, `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise` |
+| [A probe's second crash blames a replica for what it did after its recovery](second-crash-judges-recovered-replica.md) | fixed | `SeveralGroupsIT.secondCrashOfAProbeDoesNotJudgeWhatARecoveredReplicaDidSince` |
 | [The first JVM moved the baseline that the second one needed](second-jvm-loses-baseline.md) | fixed | `JvmRestartIT.theSecondJvmKeepsADownloadedBaselineInItsOutputDirectory` |
 | [A workload that calls `setSerialFilter` no longer loaded](second-loader-cannot-set-serial-filter.md) | fixed | `WorkloadIT.passesWorkloadThatSetsSerialFilter` |
 | [A workload that registers an MBean or a URL handler factory does not load](second-loader-repeats-jvm-registration.md) | fixed | `WorkloadIT.passesWorkloadWithJvmWideRegistrations` |
@@ -471,6 +477,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The order of a shared map of enum keys could pass](shared-enum-map-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnOrderOfSharedMap` |
 | [A finding named a repair that does not repair it](shifted-schedule-named-as-repair.md) | fixed | `AttributorTest.preemptionThatOnlyShiftsTheScheduleIsNoRepair` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
+| [A short isolation of a server with sockets started no catch-up](short-isolation-needs-no-catch-up.md) | fixed | `ConnectionResetsTest.halfOfTheIsolationsBreakTheConnections` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
 | [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExemptionTest.onlyItsRemainderEndsTheExemptionOfAShortWrite` |
 | [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | fixed | `DamagedSlotRecoveryTest` |
@@ -518,6 +525,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `step`, a stale read passed if only a chain of messages ordered it](stale-read-after-message-chain-passes.md) | fixed | `CausalReadTest.rejectsAStaleReadOnlyIfAChainOfMessagesOrdersIt` |
 | [A restarted worker looked ready without a coordinator](stale-ready-file.md) | fixed | `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm` |
 | [A stall was dropped if its node stopped inside its start](stall-of-down-node-dropped.md) | fixed | `ClusterRunTest.stallOfANodeThatRefusesEachStartIsReported` |
+| [A stall had one signature in the search and another in its replay](stall-signature-depends-on-carrier-thread.md) | fixed | `NodeThreadsTest.stallHasTheSameMechanismOnAThreadOfARealPool`, on JDK 25 |
 | [A few paused uploads block every large write](stalled-uploads-block-large-writes.md) | fixed | `HttpConnectionTest.pausedUploadsReserveOnlyTheirOwnSize` |
 | [Idle coordinators used up PostgreSQL's connections while a standby was absent](standby-outage-exhausts-connections.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
 | [The Kubernetes startup probe could end a long migration](startup-probe-ends-migration.md) | fixed | none; `.ci/containers` validates the manifest |
@@ -554,6 +562,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A wrapper from `Collections::synchronizedList` took the real monitor](synchronized-wrapper-by-method-reference.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [System resources came from the checker's class path](system-resource-lookup-misses-library.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
+| [Teams with one configuration name share a history of findings](teams-share-one-history.md) | fixed | `FleetSharingTest.keepsHistoriesOfTeamsApart` |
 | [An error at the start of `check` left the earlier `pass` in place](temporary-directory-error-keeps-old-pass.md) | fixed | `OutputReuseIT.aMissingTemporaryDirectoryArchivesTheReportAndKeepsTheInputs` |
 | [A throttled SOFAJRaft download of a large command is reported as a stall](throttled-download-of-large-command-is-a-stall.md) | fixed | `ThreadedTargetsIT.throttledDownloadThatOutlastsTheTimeoutIsNoStall` |
 | [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
@@ -571,6 +580,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [Two workers with full disks failed a campaign](two-full-disks-fail-campaign.md) | fixed | `WorkerFailureTest.keepsTaskForHealthyWorker`, `FleetTest.keepsTaskThatWorkerCannotSave` |
 | [Two old disks of five lost a write](two-rollbacks-lose-writes.md) | fixed | `LostVoterTest.twoRolledBackVotersOfFiveElectNoLeaderThatLacksCommittedEntry`, `RollbackSearchTest` |
+| [Unanswered deletes make the linearizability search quadratic](unanswered-deletes-slow-the-order-search.md) | fixed | `LinearizabilityCheckerTest.agreesWithEnumerationOfAllOrders` checks the results; no test asserts the speed |
 | [A finding that a run showed was marked `fixed`](unconfirmed-finding-marked-fixed.md) | fixed | `BaselineChainIT.anUnconfirmedViolationKeepsItsEarlierFindingOngoing` |
 | [Without `step`, the quorums of `by_coordinator` and `half_of_even` were not checked](undecided-quorums-pass-without-steps.md) | fixed | `UnorderedQuorumTest` |
 | [A scripted progress check ran without its capability](undeclared-progress-step.md) | fixed | `LivenessCheckTest.scriptedSteadyStateCheckNeedsItsCapability` |
@@ -588,6 +598,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
 | [A clone that lost power before its sync was elected, and lacked acknowledged rows](unsynced-clone-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A kill and a power loss make a server's own directory look like a copy](unsynced-marker-state-looks-like-copy.md) | fixed | `RaftServerTargetIT.killAndPowerLossInTwoRenewalsAreNoCopy` |
+| [A loss of what a restore tool wrote is not traced to its missing sync](unsynced-write-of-a-tool-is-not-traced.md) | fixed | `CauseIT.tracesAnUnsyncedWriteOfTheRestoreTool` |
 | [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
 | [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | None; the code is [deleted](../restore.md) |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
@@ -611,6 +623,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Work that continues after a completed stop passes](work-after-stop-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [One worker fault hung every coordinator](worker-fault-hangs-coordinators.md) | fixed | `WorkerFailureTest.servesOtherCampaignWhileOnlyFaultyWorkerIsFreeForSeries` |
 | [A -D option that only a worker had turned a violation into a pass](worker-only-property-hides-bug.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
+| [A server's worker with a backlog is taken for a busy loop](worker-with-backlog-is-taken-for-a-busy-loop.md) | fixed | `LongLoopTest.workerKeepsUpWithTheRequestsThatItsNodeHasRead` |
 | [A library could swallow a workload's `Error`](workload-error-is-swallowed.md) | fixed | `WorkloadDriverTest.errorIsReportedBeforeTheLibraryCanCatchIt` |
 | [A workload whose replicas diverge by hash order passes](workload-hash-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnHashOrder` |
 | [A large snapshot of a correct workload was reported as a stall](workload-snapshot-exceeds-timeouts.md) | fixed | `DurableWorkloadIT.passesSnapshotFarAboveItsPaddedSize` |
@@ -634,6 +647,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A slow leak passes](small-leaks-pass.md) | limit | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly` |
 | [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
+| [`--time-limit` does not end a run that is busy in a workload's code](time-limit-waits-for-busy-workload.md) | limit | `SearchTaskRunnerTest.aSlowRunReportsItsProgress` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
 | [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExemptsAStallUnlessTheTargetDeclaresProgress` |
