@@ -49,6 +49,7 @@ With only that change, one of the three runs passed in 48 CPU seconds of a cold 
 | A store into a mapping skips equal bytes, and compares only its range | 2.6% on Kafka |
 | A mapping keeps no copy of its trailing zeros | 3.3% on Kafka, 0.6% after; both without the JVM's own threads |
 | Host names are parsed once | 2.3% on ZooKeeper, 0.3% after |
+| Ratis's codec looks up each class once in an incarnation | 0.9% of one search, 0.1% after |
 | A preemption point computes its identity only for a switch | About 2.5% on Ratis |
 | Resource lookups are cached; RocksDB's option names need no regular expression | 1.4% and 1.2% of a sweep on SOFAJRaft, without the JVM's own threads |
 | A file's hash is remembered | 5.5% of a sweep on Kafka, likewise |

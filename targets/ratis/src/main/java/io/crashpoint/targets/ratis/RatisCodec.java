@@ -8,6 +8,8 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Serializes a payload. The serialized form of a generated message holds its wire bytes. A class is
@@ -26,13 +28,21 @@ final class RatisCodec implements PayloadCodec {
   }
 
   private static final class CompactInput extends ObjectInputStream {
+    private static final Map<String, ObjectStreamClass> DESCRIPTORS_BY_NAME = new HashMap<>();
+
     CompactInput(byte[] bytes) throws IOException {
       super(new ByteArrayInputStream(bytes));
     }
 
     @Override
     protected ObjectStreamClass readClassDescriptor() throws IOException, ClassNotFoundException {
-      return ObjectStreamClass.lookupAny(Class.forName(readUTF()));
+      String name = readUTF();
+      ObjectStreamClass descriptor = DESCRIPTORS_BY_NAME.get(name);
+      if (descriptor == null) {
+        descriptor = ObjectStreamClass.lookupAny(Class.forName(name));
+        DESCRIPTORS_BY_NAME.put(name, descriptor);
+      }
+      return descriptor;
     }
 
     @Override
