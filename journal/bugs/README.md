@@ -338,7 +338,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One missing step discarded a violation that earlier steps proved](one-missing-step-discards-violation.md) | fixed | `IncarnationEndTest.keepsAViolationThatPrecedesAMissingStep` |
 | [A connection stalls for ever after a one-way partition](one-way-partition-hides-reset.md) | fixed | `TcpTransportTest.unacknowledgedWriteLearnsOfAPowerLossAfterAOneWayPartition`, `connectIsRefusedAfterAOneWayPartition` |
 | [One worker with another `-D` option failed a campaign](one-worker-property-fails-campaign.md) | fixed | `BaselineChainIT.aWorkerWithOtherSystemPropertiesPassesItsTaskOn` |
-| [A library that never opens an online backup passes](online-backup-never-required.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/backup-never-opens` |
+| [A library that never opens an online backup passes](online-backup-never-required.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `check-examples/backup-never-opens` |
 | [A store of one member needs an operator if it crashes right after `chown -R`](only-store-member-refused-after-chown.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [In a full restore, an only voter discarded the newer backup of its learner](only-voter-ignores-newest-backup-of-learner.md) | fixed | None; the code is [deleted](../restore.md) |
 | [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
@@ -400,7 +400,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The reference instance got an object of the nodes' class loader](reference-instance-gets-provider-of-nodes.md) | fixed | `WorkloadIT.reportsEscapeForObjectOfOtherClassLoader` |
 | [Node A and a workload's reference instance erased each other's beans](reference-instance-replaces-bean-server.md) | fixed | `BeanServerTest.separatesIncarnationsWithEqualNodeId` |
 | [A refused apply passed if node A had skipped its index](refused-apply-depends-on-node-names.md) | fixed | `ClientReplyTest.findsARefusedApplyThatOneNodeSkipped` |
-| [An export that refuses its directories may destroy the previous backup](refused-export-may-destroy-backup.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/refused-export-deletes-previous-backup` |
+| [An export that refuses its directories may destroy the previous backup](refused-export-may-destroy-backup.md) | fixed | `BackupRestoreIT.reportsOnlyTheMutant`, with `check-examples/refused-export-deletes-previous-backup` |
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
 | [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.exemptStartFailureDoesNotJudgeTheDisk` |

@@ -6,7 +6,7 @@
 
 ## Symptom
 
-`reported-5/pending-byte-count-leaks` passed with `retained_entries: 10000`, the library's default.
+`public-reports/raft-5/pending-byte-count-leaks` passed with `retained_entries: 10000`, the library's default.
 
 ## Cause
 

@@ -6,7 +6,7 @@
 
 ## Symptom
 
-`kinds/snapshot-request-acknowledged-early` passes a script in which a node acknowledges the request, and crashes before any snapshot exists.
+`check-examples/snapshot-request-acknowledged-early` passes a script in which a node acknowledges the request, and crashes before any snapshot exists.
 The default campaign finds the mutant, in runs that also lose entries.
 
 ## Cause

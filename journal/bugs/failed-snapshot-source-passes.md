@@ -6,7 +6,7 @@
 
 ## Symptom
 
-`kinds/failed-snapshot-source-published` passed 300 CPU seconds of the default campaign.
+`check-examples/failed-snapshot-source-published` passed 300 CPU seconds of the default campaign.
 
 ## Cause
 

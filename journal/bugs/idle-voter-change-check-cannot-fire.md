@@ -1,7 +1,7 @@
 # The check of a voter change in an idle cluster cannot fire
 
 - State: fixed
-- Found by: a mutant written from a public report, `kinds/promotion-not-evaluated-after-install`
+- Found by: a mutant written from a public report, `check-examples/promotion-not-evaluated-after-install`
 - Test: `IdleVoterChangeCheckTest.ignoredChangeIsAViolationWhateverAnIdleNodeSends`
 
 ## Symptom

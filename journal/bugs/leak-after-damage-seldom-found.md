@@ -15,4 +15,4 @@ Damage and cycles were drawn independently, and most cycles restart a node, whic
 ## Fix
 
 Under the disk model `corrupt`, a run with cycles also damages running nodes and then repeats plain writes.
-`settle` checks file limits after damage too. The mutant is `kinds/damaged-segment-stops-compaction`.
+`settle` checks file limits after damage too. The mutant is `check-examples/damaged-segment-stops-compaction`.

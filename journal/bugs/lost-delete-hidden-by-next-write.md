@@ -6,7 +6,7 @@
 
 ## Symptom
 
-`mutants/server-reports/install-keeps-deleted-keys` passed for 200 CPU seconds.
+`mutants/public-reports/server/install-keeps-deleted-keys` passed for 200 CPU seconds.
 
 ## Cause
 

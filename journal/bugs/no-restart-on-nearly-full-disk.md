@@ -17,4 +17,4 @@ in place could tear acknowledged ones, so it copied the segment.
 
 The [acknowledged index](last-synced-batch-cut-silently.md) names the records that may be unsynced, and nobody relies on them yet.
 Recovery writes only those again, in place. The first start on the files of an earlier release still makes the copy. A [recovery
-without that write](../../mutants/unseen/recovery-trusts-unsynced-tail.patch) is a mutant.
+without that write](../../mutants/invented-bugs/recovery-trusts-unsynced-tail.patch) is a mutant.

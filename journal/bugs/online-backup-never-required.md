@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/backup-never-opens`
+- Test: `BackupRestoreIT.reportsOnlyTheMutant`, with `check-examples/backup-never-opens`
 
 ## Symptom
 

@@ -8,7 +8,7 @@
 
 Six planted bugs passed a default campaign of 110 seconds. Five are now found, and one is harmless.
 
-Campaigns also [missed](../race-parts.md) `guards/catch-up-makes-old-disk-only-voter`, which fails a test of
+Campaigns also [missed](../race-parts.md) `removed-guards/catch-up-makes-old-disk-only-voter`, which fails a test of
 the library. 175 of 781 [mechanical mutants](../mutation-testing.md) survived release 0.1.0. Neither was repeated on release 0.4.0.
 
 ## Cause
@@ -26,7 +26,7 @@ after an exception, the unchanged campaign gave `cannot-restart` after 6,277 run
 **Damage to the last batch of an older segment is accepted: harmless.** Without that check in `HistoryRecovery`, the next segment's base index
 does not match, and recovery stops with another message. 8,782 runs passed.
 
-**A stop leaves files open: found.** The patch is `kinds/stop-leaves-files-open`, and fails `DirectoryLockTest`. An attempt reported each descriptor
+**A stop leaves files open: found.** The patch is `check-examples/stop-leaves-files-open`, and fails `DirectoryLockTest`. An attempt reported each descriptor
 that is open after a clean stop as `resource-leak`. It found the mutant, but also rejected MicroRaft, jgroups-raft and SOFAJRaft at a plain stop.
 The process exits then, so `stopNode` does not promise closed files. The check now waits for `STOP_CLOSES_FILES`.
 
@@ -34,9 +34,9 @@ The process exits then, so `stopNode` does not promise closed files. The check n
 `change_learners` also called `addLearner` for a voter. A script still passed: a demotion through a joint configuration is safe, and `addLearner`
 need not refuse it. A campaign stalled in 8 of 1,000 runs, against none on the good library; those stalls were not investigated.
 The step now makes that request only for a target that declares `KEEPS_MEMBERS`, and `unrequested-removal` judges it.
-The patch is `kinds/learner-request-demotes-voter`.
+The patch is `check-examples/learner-request-demotes-voter`.
 
-**A defect with over 1,024 held messages: found.** The patch is `kinds/held-message-overflow-sent`. The rules suffice: this script gives
+**A defect with over 1,024 held messages: found.** The patch is `check-examples/held-message-overflow-sent`. The rules suffice: this script gives
 `acknowledged-before-durable`, and passes on the good library.
 
 ```yaml

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `BackupRestoreIT.reportsOnlyTheMutant`, with `kinds/refused-export-deletes-previous-backup`
+- Test: `BackupRestoreIT.reportsOnlyTheMutant`, with `check-examples/refused-export-deletes-previous-backup`
 
 ## Symptom
 

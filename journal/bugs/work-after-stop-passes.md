@@ -6,7 +6,7 @@
 
 ## Symptom
 
-`kinds/timers-survive-stop` passed every run.
+`check-examples/timers-survive-stop` passed every run.
 
 ## Cause
 

@@ -50,48 +50,57 @@ class BackupRestoreIT {
 
   static Stream<Case> listCases() {
     return Stream.of(
-        new Case("kinds/restore-always-fails", Rule.BACKUP_TOOL_FAILED, "cannot restore", ONLINE),
-        new Case("kinds/backup-rename-not-synced", Rule.BACKUP_LOST, "a power loss", ONLINE),
         new Case(
-            "kinds/export-changes-directory", Rule.BACKUP_TOOL_FAILED, "changed a node's", EXPORT),
-        new Case("kinds/export-omits-log", Rule.WRONG_RESTORE, "includes its command", EXPORT),
+            "check-examples/restore-always-fails",
+            Rule.BACKUP_TOOL_FAILED,
+            "cannot restore",
+            ONLINE),
         new Case(
-            "kinds/backup-deletes-previous-first",
+            "check-examples/backup-rename-not-synced", Rule.BACKUP_LOST, "a power loss", ONLINE),
+        new Case(
+            "check-examples/export-changes-directory",
+            Rule.BACKUP_TOOL_FAILED,
+            "changed a node's",
+            EXPORT),
+        new Case(
+            "check-examples/export-omits-log", Rule.WRONG_RESTORE, "includes its command", EXPORT),
+        new Case(
+            "check-examples/backup-deletes-previous-first",
             Rule.BACKUP_LOST,
             "destroyed the previous one",
             "steps: [{write: 5}, back_up, {interrupt_tool: {kind: process-kill, at_call: 3}}, back_up]"),
         new Case(
-            "kinds/backup-stream-not-verified",
+            "check-examples/backup-stream-not-verified",
             Rule.BACKUP_LOST,
             "destroyed the previous one",
             "steps: [{write: 5}, back_up, {back_up: {truncated: true}}]"),
         new Case(
-            "kinds/refused-export-deletes-previous-backup",
+            "check-examples/refused-export-deletes-previous-backup",
             Rule.BACKUP_LOST,
             "destroyed the previous one",
             "steps: [{write: 3}, back_up, restore, {write: 3}, {export: {mixed: true}}]"),
         new Case(
-            "kinds/backup-never-opens",
+            "check-examples/backup-never-opens",
             Rule.NO_PROGRESS,
             "opened no requested backup",
             "steps: [{write: 3}, check_steady_state]"),
         new Case(
-            "kinds/restore-marks-completion-first",
+            "check-examples/restore-marks-completion-first",
             Rule.CANNOT_RESTART,
             "no segment",
             "steps: [{write: 5}, export, {interrupt_tool: {kind: process-kill, at_call: 20}}, restore]"),
         new Case(
-            "kinds/backup-checksum-ignored",
+            "check-examples/backup-checksum-ignored",
             Rule.WRONG_RESTORE,
             "was restored with",
             "traffic: {value_bytes: 2000}, steps: [{write: 5}, export, {damage_backup: {count: 200}}, restore]"),
         new Case(
-            "kinds/restore-keeps-old-configurations",
+            "check-examples/restore-keeps-old-configurations",
             Rule.WRONG_RESTORE,
             "with the voters A,B,D",
             "steps: [{write: 5}, {change_voters: [A, B, D]}, export, {restore: [A, B, C]}]"),
         new Case(
-            "kinds/restore-shortens-log-on-later-voters",
+            "check-examples/restore-shortens-log-on-later-voters",
             Rule.WRONG_RESTORE,
             "another voter",
             """
@@ -99,17 +108,17 @@ class BackupRestoreIT {
               export, restore]
             """),
         new Case(
-            "kinds/vote-request-of-other-cluster-accepted",
+            "check-examples/vote-request-of-other-cluster-accepted",
             Rule.EARLIER_CLUSTER_EFFECT,
             "stored term",
             SURVIVORS),
         new Case(
-            "kinds/directory-of-other-cluster-accepted",
+            "check-examples/directory-of-other-cluster-accepted",
             Rule.EARLIER_CLUSTER_EFFECT,
             "from a directory",
             "steps: [{write: 5}, back_up, restore, {write: 3}, {return_old_disk: B}]"),
         new Case(
-            "kinds/quorum-allows-for-one-old-disk",
+            "check-examples/quorum-allows-for-one-old-disk",
             Rule.SAVED_ENTRY_LOST,
             "",
             """
@@ -167,7 +176,7 @@ class BackupRestoreIT {
             steps: [{elect: A}, {write: 5}, back_up, {isolate: A}, {elect: [B, C]}, {write: 1},
               {back_up: {nodes: A, optional: true}}, restore]
             """);
-    Path mutant = Launcher.buildMutant("guards/backup-without-new-entry");
+    Path mutant = Launcher.buildMutant("removed-guards/backup-without-new-entry");
 
     launcher.runCommand("check", script).assertStatus(0);
     assertThat(
@@ -256,7 +265,7 @@ class BackupRestoreIT {
   void validateJudgesARestoreOnlyWithEveryEvent() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path script = launcher.writeFile("script.yaml", EXPORT);
-    Path mutant = Launcher.buildMutant("kinds/export-omits-log");
+    Path mutant = Launcher.buildMutant("check-examples/export-omits-log");
     launcher.runCommand("replay", script, "--trace-output", "good").assertStatus(0);
     launcher
         .runCommand("replay", script, "--trace-output", "bad", "--library", mutant)

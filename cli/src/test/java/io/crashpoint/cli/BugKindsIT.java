@@ -15,54 +15,54 @@ class BugKindsIT {
   static Stream<ScriptedMutant> listCases() {
     return Stream.of(
         new ScriptedMutant(
-            "kinds/leader-without-responses-stays",
+            "check-examples/leader-without-responses-stays",
             "a connected majority saved no write",
             """
           steps: [{elect: A}, {write: 3}, {wait: 1s}, {block: {to: A}}, {settle_majority: A}]
           """),
         new ScriptedMutant(
-            "kinds/transfer-vote-request-not-marked",
+            "check-examples/transfer-vote-request-not-marked",
             "the requested leadership transfer",
             "steps: [{write: 3}, check_steady_state]"),
         new ScriptedMutant(
-            "kinds/lagging-learner-gets-no-snapshot",
+            "check-examples/lagging-learner-gets-no-snapshot",
             "D stalled",
             """
           steps: [{elect: A}, {change_learners: D}, {write: 3}, {wait: 1s}, {isolate: D}, {write: 9},
             {snapshot: [A, B, C]}]
           """),
         new ScriptedMutant(
-            "kinds/wire-entry-count-has-8-bits",
+            "check-examples/wire-entry-count-has-8-bits",
             "Encoding.getLength",
             """
           network: {encoded: true}, library: {max_batch_entries: 256},
           steps: [{elect: A}, {write: 3}, {isolate: B}, {write: 200}]
           """),
         new ScriptedMutant(
-            "kinds/foreign-file-read-as-segment",
+            "check-examples/foreign-file-read-as-segment",
             "checksum mismatch in 32 bytes",
             "disk: {foreign_files: true}, steps: [{write: 1}]"),
         new ScriptedMutant(
-            "kinds/short-file-read-not-continued",
+            "check-examples/short-file-read-not-continued",
             "checksum mismatch in the block",
             "disk: {short_reads: true}, steps: [{write: 3}, {snapshot: B}, {crash: B}]"),
         new ScriptedMutant(
-            "kinds/snapshot-interval-compared-for-equality",
+            "check-examples/snapshot-interval-compared-for-equality",
             "no snapshot at its interval",
             "snapshot: {interval: 7}, steps: [{elect: A}, {burst: 60}, check_steady_state]"),
         new ScriptedMutant(
-            "kinds/command-without-bytes-skipped",
+            "check-examples/command-without-bytes-skipped",
             "wrong-apply",
             "traffic: {degenerate_percent: 60}, steps: [{write: 60}]"),
         new ScriptedMutant(
-            "reported-3/catch-up-never-times-out",
+            "public-reports/raft-3/catch-up-never-times-out",
             "left a request pending",
             """
           steps: [{elect: A}, {write: 3}, {isolate: D},
             {change_voters: {to: [A, B, C, D], until: requested}}, {settle_majority: D}]
           """),
         new ScriptedMutant(
-            "reported-2/recovery-writes-before-freeing-space",
+            "public-reports/raft-2/recovery-writes-before-freeing-space",
             "before it deleted obsolete files",
             """
           snapshot: {bytes: 20KB},
@@ -70,7 +70,7 @@ class BugKindsIT {
             {limit_disk: B}, {crash: B}, {wait: 1s}]
           """),
         new ScriptedMutant(
-            "reported-2/sender-checksums-damaged-snapshot-block",
+            "public-reports/raft-2/sender-checksums-damaged-snapshot-block",
             "damaged snapshot bytes",
             """
           disk: {model: corrupt}, snapshot: {bytes: 20KB},

@@ -33,9 +33,9 @@ class CauseIT {
         "self-vote-not-durable | faults: {clean_stops: 4, crashes: 1} | false-claim",
         "self-vote-not-durable | faults: {io_errors: 8} | false-claim",
         "snapshot-published-unsynced | {disk: {model: linux}, snapshot: {interval: 3, bytes: 2KB}, traffic: {degenerate_percent: 0}} | unsynced-write",
-        "unseen/failed-log-sync-retried | {disk: {model: linux}, faults: {io_errors: 30}} | mishandled-error",
-        "reported/segment-created-before-its-header | faults: {crashes: 12} | crash-window",
-        "unseen/compaction-continues-after-failed-deletion | {disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
+        "invented-bugs/failed-log-sync-retried | {disk: {model: linux}, faults: {io_errors: 30}} | mishandled-error",
+        "public-reports/raft-1/segment-created-before-its-header | faults: {crashes: 12} | crash-window",
+        "invented-bugs/compaction-continues-after-failed-deletion | {disk: {model: corrupt}, faults: {io_errors: 30, crashes: 0}} | mishandled-error"
       })
   void aBugHasOneCauseWhateverFaultsPrecedeIt(String mutant, String settings, String expectedKind)
       throws InterruptedException {

@@ -46,7 +46,7 @@ class DeclaredPromisesIT {
   static Stream<Case> listCases() {
     return Stream.of(
         new Case(
-            "reported-5/voter-removal-drops-learners",
+            "public-reports/raft-5/voter-removal-drops-learners",
             Rule.UNREQUESTED_REMOVAL,
             "lacks the learner E",
             Capability.KEEPS_MEMBERS,
@@ -55,7 +55,7 @@ class DeclaredPromisesIT {
             steps: [{elect: A}, {change_learners: E}, {change_voters: [A, B, C]}, {write: 3}]
             """),
         new Case(
-            "kinds/learner-request-demotes-voter",
+            "check-examples/learner-request-demotes-voter",
             Rule.UNREQUESTED_REMOVAL,
             "lacks the voter C",
             Capability.KEEPS_MEMBERS,
@@ -64,7 +64,7 @@ class DeclaredPromisesIT {
             steps: [{elect: A}, {write: 3}, {change_learners: C}, {wait: 1s}]
             """),
         new Case(
-            "kinds/snapshot-request-acknowledged-early",
+            "check-examples/snapshot-request-acknowledged-early",
             Rule.ACKNOWLEDGED_SNAPSHOT_LOST,
             "recovered no snapshot",
             Capability.DURABLE_SNAPSHOT_REQUESTS,
@@ -74,19 +74,19 @@ class DeclaredPromisesIT {
               {snapshot: {nodes: B, wait: false}}, {wait: 1s}]
             """),
         new Case(
-            "kinds/stop-leaves-files-open",
+            "check-examples/stop-leaves-files-open",
             Rule.RESOURCE_LEAK,
             "the completed stop left a file open",
             Capability.STOP_CLOSES_FILES,
             "steps: [{elect: A}, {write: 3}, {stop: B}]"),
         new Case(
-            "kinds/timers-survive-stop",
+            "check-examples/timers-survive-stop",
             Rule.ACTIVE_AFTER_STOP,
             "sent a message after its stop had completed",
             Capability.STOP_ENDS_WORK,
             "steps: [{elect: A}, {write: 3}, {stop: {nodes: A, linger: 1s}}]"),
         new Case(
-            "reported-5/install-never-deletes-older-snapshots",
+            "public-reports/raft-5/install-never-deletes-older-snapshots",
             Rule.RESOURCE_LEAK,
             "kept 2 files, above its limit of 1",
             null,
@@ -96,7 +96,7 @@ class DeclaredPromisesIT {
               {snapshot: [A, C]}, {wait: 10s}, {heal: B}, {catch_up: B}]
             """),
         new Case(
-            "kinds/failed-snapshot-source-published",
+            "check-examples/failed-snapshot-source-published",
             Rule.INCOHERENT_RECOVERY,
             "damaged snapshot bytes",
             null,
@@ -106,7 +106,7 @@ class DeclaredPromisesIT {
               {snapshot: {nodes: B, wait: false}}, {wait: 1s}]
             """),
         new Case(
-            "kinds/damaged-segment-stops-compaction",
+            "check-examples/damaged-segment-stops-compaction",
             Rule.RESOURCE_LEAK,
             "files after 1 repetition of a fault cycle",
             null,

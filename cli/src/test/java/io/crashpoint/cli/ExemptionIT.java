@@ -40,7 +40,7 @@ class ExemptionIT {
               {isolate: D}, {change_voters: [A, B, D]}, {write: 3}, {snapshot: A}, {heal: D}, {catch_up: D},
               {isolate: B}, {write: 2}, {crash: {nodes: A, loss: zero-sector}}]
             """);
-    Path mutant = Launcher.buildMutant("kinds/learner-flag-stale-after-install");
+    Path mutant = Launcher.buildMutant("check-examples/learner-flag-stale-after-install");
 
     launcher.runCommand("replay", script).assertStatus(0);
     assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
@@ -58,7 +58,7 @@ class ExemptionIT {
               {write: 4}, {snapshot: B}, {write: 4}]
             addressed_faults: [{node: B, phase: follower, role: snapshot/N.snapshot, call: delete, kind: eio}]
             """);
-    Path mutant = Launcher.buildMutant("kinds/exception-long-after-handled-error");
+    Path mutant = Launcher.buildMutant("check-examples/exception-long-after-handled-error");
 
     assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())
         .contains("ConcurrentModificationException");

@@ -227,7 +227,7 @@ class GateIT {
   @Test
   void aRunThatAlsoReachesAnOldBugDoesNotClearARegression() throws IOException {
     // Attribution gives a run that ends at the old bug the cause of the earlier crash window.
-    String oldBug = "reported-2/snapshot-without-segment-refused";
+    String oldBug = "public-reports/raft-2/snapshot-without-segment-refused";
     launcher.writeFile(
         "campaign.yaml",
         """
@@ -239,7 +239,7 @@ class GateIT {
         """);
 
     runGate(
-        Launcher.buildMutant(oldBug, "reported-4/log-behind-snapshot-treated-as-damage"),
+        Launcher.buildMutant(oldBug, "public-reports/raft-4/log-behind-snapshot-treated-as-damage"),
         Launcher.buildMutant(oldBug));
 
     assertThat(listFindings("gate"))

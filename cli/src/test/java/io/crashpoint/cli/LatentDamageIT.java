@@ -17,14 +17,14 @@ class LatentDamageIT {
   static Stream<ScriptedMutant> listCases() {
     return Stream.of(
         new ScriptedMutant(
-            "reported/inherited-joint-configuration-never-left",
+            "public-reports/raft-1/inherited-joint-configuration-never-left",
             "the joint configuration was not left",
             """
           steps: [{elect: A}, {write: 3}, {change_voters: {to: [A, B, D], until: first-committed}},
             {isolate: A}, {crash: A}, {elect: B}]
           """),
         new ScriptedMutant(
-            "reported-2/failed-transfer-keeps-snapshot-open",
+            "public-reports/raft-2/failed-transfer-keeps-snapshot-open",
             "the node kept a deleted file open",
             """
           snapshot: {bytes: 100KB}, library: {retained_entries: 0},
@@ -32,7 +32,7 @@ class LatentDamageIT {
             {wait: 100ms}, {isolate: B}, {wait: 600ms}, {write: 3}, {snapshot: A}]
           """),
         new ScriptedMutant(
-            "kinds/learner-flag-stale-after-install",
+            "check-examples/learner-flag-stale-after-install",
             "a connected majority saved no write",
             """
           library: {retained_entries: 0},
@@ -40,7 +40,7 @@ class LatentDamageIT {
             {isolate: D}, {change_voters: [A, B, D]}, {write: 3}, {snapshot: A}, {heal: D}, settle_successor]
             """),
         new ScriptedMutant(
-            "reported-4/snapshot-interval-restarts-at-recovery",
+            "public-reports/raft-4/snapshot-interval-restarts-at-recovery",
             "entries after its snapshot",
             """
             snapshot: {interval: 7}, library: {retained_entries: 40, segment_bytes: 65536},

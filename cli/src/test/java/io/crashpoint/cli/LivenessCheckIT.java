@@ -105,7 +105,7 @@ steps:
               - [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}]
               - lose_disk: B
             """);
-    Path mutant = Launcher.buildMutant("reported/snapshot-not-resent-after-disk-loss");
+    Path mutant = Launcher.buildMutant("public-reports/raft-1/snapshot-not-resent-after-disk-loss");
 
     launcher.runCommand("replay", script).assertStatus(0);
     assertThat(launcher.runCommand("replay", script, "--library", mutant).assertStatus(1).output())

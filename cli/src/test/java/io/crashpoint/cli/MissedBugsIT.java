@@ -41,7 +41,8 @@ class MissedBugsIT {
     assertThat(runScript(script).verdict()).isEqualTo(Verdict.PASS);
 
     RunOutcome outcome =
-        runScript(script, Launcher.buildMutant("kinds/snapshot-request-acknowledged-early"));
+        runScript(
+            script, Launcher.buildMutant("check-examples/snapshot-request-acknowledged-early"));
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
     assertThat(outcome.violation().message()).contains("a snapshot request had acknowledged");
@@ -53,7 +54,7 @@ class MissedBugsIT {
     assertThat(runScript(script).verdict()).isEqualTo(Verdict.PASS);
 
     RunOutcome outcome =
-        runScript(script, Launcher.buildMutant("reported-5/pending-byte-count-leaks"));
+        runScript(script, Launcher.buildMutant("public-reports/raft-5/pending-byte-count-leaks"));
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
     assertThat(outcome.violation().message()).contains("of a size that the target declares");
@@ -61,7 +62,7 @@ class MissedBugsIT {
 
   @ParameterizedTest
   @CsvSource({
-    "reported-5/pending-byte-count-leaks, VIOLATION",
+    "public-reports/raft-5/pending-byte-count-leaks, VIOLATION",
     "legal/large-commands-refused, PASS",
     "legal/retained-log-quota, PASS"
   })
@@ -134,7 +135,8 @@ class MissedBugsIT {
         scenario_seed: 1, library: {retained_entries: 10000},
         steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]
         """;
-    Path leak = Launcher.ROOT.resolve("mutants/reported-5/pending-byte-count-leaks.patch");
+    Path leak =
+        Launcher.ROOT.resolve("mutants/public-reports/raft-5/pending-byte-count-leaks.patch");
     Files.writeString(
         directory.resolve("limited-leak.patch"),
         Files.readString(leak)
@@ -153,7 +155,7 @@ class MissedBugsIT {
         scenario_seed: 1, library: {retained_entries: 10000},
         steps: [{elect: A}, {write: 5}, {write_sized: {bytes: 3MiB, optional: true}}]
         """;
-    Path mutant = Launcher.buildMutant("reported-5/pending-byte-count-leaks");
+    Path mutant = Launcher.buildMutant("public-reports/raft-5/pending-byte-count-leaks");
 
     assertThat(runScript(script, mutant).verdict()).isEqualTo(Verdict.VIOLATION);
   }

@@ -29,7 +29,7 @@ class ReplacedDiskSweepIT {
         steps: [{elect: A}, {write: 3}, {wait: 1s}, {transfer: B}, {wait: %s}, {lose_disk: B}]
         """
             .formatted(delay));
-    Path mutant = Launcher.buildMutant("unseen/torn-tail-repair-not-atomic");
+    Path mutant = Launcher.buildMutant("invented-bugs/torn-tail-repair-not-atomic");
     Launcher launcher = new Launcher(directory);
 
     launcher.runCommand("check", "sweep.yaml").assertStatus(0);
@@ -69,7 +69,7 @@ class ReplacedDiskSweepIT {
   @ParameterizedTest
   @CsvSource({
     "15ms, false, torn-tail-treated-as-fatal",
-    "38ms, true, unseen/torn-tail-repair-not-atomic"
+    "38ms, true, invented-bugs/torn-tail-repair-not-atomic"
   })
   void exemptStartFailureDoesNotJudgeTheDisk(String delay, boolean recovery, String mutant)
       throws IOException {

@@ -72,7 +72,7 @@ class ReplayIT {
         addressed_faults:
           - {node: B, incarnation: 2, phase: recovery, role: snapshot/N.snapshot, call: open, occurrence: 1, kind: eio}
         """);
-    Path library = Launcher.buildMutant("unseen/unreadable-snapshot-deleted-at-recovery");
+    Path library = Launcher.buildMutant("invented-bugs/unreadable-snapshot-deleted-at-recovery");
 
     assertThat(launcher.runCommand("replay", script, "--library", library).assertStatus(1).output())
         .containsSubsequence(

@@ -240,7 +240,7 @@ class SearchIT {
         "traffic: {value_bytes: 2000}\nsteps: [{elect: A}, {write: 6}]\nsearch: {probes: 1000, second_crashes: %s}";
     RunTask task = new RunTask(0, Schedule.createFresh(0, 1), 0);
     try (LoadedTarget mutant =
-        loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
+        loadTarget(Launcher.buildMutant("invented-bugs/torn-tail-repair-not-atomic"))) {
       assertThat(
               createExecutor(mutant, script.formatted(false))
                   .executeRun(task, new SearchState())
@@ -274,7 +274,7 @@ steps:
   - write: 6
 """;
     try (LoadedTarget mutant =
-        loadTarget(Launcher.buildMutant("unseen/torn-tail-repair-not-atomic"))) {
+        loadTarget(Launcher.buildMutant("invented-bugs/torn-tail-repair-not-atomic"))) {
       RunExecutor executor = createExecutor(mutant, script);
       RunResult result =
           executor.executeRun(new RunTask(0, Schedule.createFresh(0, 1), 0), new SearchState());
@@ -306,7 +306,7 @@ steps:
   @ParameterizedTest
   @CsvSource({
     "ack-before-log-sync, POWER_LOSS",
-    "unseen/failed-log-sync-retried, EIO PROCESS_KILL"
+    "invented-bugs/failed-log-sync-retried, EIO PROCESS_KILL"
   })
   void keepsAnIoErrorOnlyIfTheFindingNeedsIt(String mutantName, String expectedKinds)
       throws IOException, InterruptedException {

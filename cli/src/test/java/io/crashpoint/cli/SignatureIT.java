@@ -16,7 +16,7 @@ class SignatureIT {
     String first = findSignature("ack-before-log-sync", BaselineChainIT.LOG_CRASH);
     String second =
         findSignature(
-            "reported/full-segment-not-synced-at-rollover",
+            "public-reports/raft-1/full-segment-not-synced-at-rollover",
             "library: {segment_bytes: 128}\nsteps: [{elect: A}, {burst: {count: 20, nodes: A}}, {wait: 1s}, {crash: B}]");
 
     ExpectedFailure.expectFailure(

@@ -15,7 +15,7 @@ class VoterChangeProgressIT {
         steps: [{elect: A}, {write: 3}, {isolate: C}, {isolate: D},
           {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}, {settle_majority: [C, D]}]
         """;
-    Path mutant = Launcher.buildMutant("reported-5/voter-promoted-before-catch-up");
+    Path mutant = Launcher.buildMutant("public-reports/raft-5/voter-promoted-before-catch-up");
 
     assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
     assertThat(ScriptRuns.runScript(script, mutant).failureSite())
@@ -41,7 +41,7 @@ class VoterChangeProgressIT {
         steps: [{elect: A}, {write: 5}, {change_learners: D}, {catch_up: all}, {wait: 1s}, {isolate: D},
           {write: 20}, {snapshot: A}, {heal: D}, {catch_up: D}, {change_voters: [A, B, C, D]}]
         """;
-    Path mutant = Launcher.buildMutant("kinds/promotion-not-evaluated-after-install");
+    Path mutant = Launcher.buildMutant("check-examples/promotion-not-evaluated-after-install");
 
     assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
     assertThat(ScriptRuns.runScript(script, mutant).failureSite())
