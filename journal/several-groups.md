@@ -91,3 +91,17 @@ These findings need groups. I read the first three against the source of 3.3.1:
 - Several runs show a deadlock between the close of a division and its leader's thread.
 
 Two stalls without an I/O error or a power loss looked like false alarms. In their logs, Ratis closes a division from its election thread; one shows `NOT_IN_CONF` in a joint configuration.
+
+## An independent test
+
+A model that had not written this code planted six bugs from public reports in `RaftHost`. It had read the manual, this entry and that class, but neither the search
+nor a generator. Each had one campaign, `examples/groups.yaml --fail-fast --threads 1`, with a random seed. **Five of six were found.**
+
+| Report | The host | Rule | Runs | CPU seconds |
+|---|---|---|---|---|
+| nats-io/nats-server#4410 | Rewrites its registry in place, and deletes unlisted groups as orphans | `group-lost` | 2 | 6 |
+| tikv/tikv#11746 | Deletes a snapshot before the deletion of its replica is durable | `cannot-restart` | 4 | 13 |
+| nats-io/nats-server#7510 | Gives a recreated group the cached id of the deleted one | `no-progress` | 2 | 7 |
+| cockroachdb/cockroach#2798 | Forgets its tombstones at a restart, so a message recreates a replica | `group-returned` | 3 | 8 |
+| apache/iotdb#5648 | Deletes only the groups in a map that a restart does not recover | `group-returned` | 1 | 8 |
+| matrixorigin/matrixcube#461 | Never finishes an interrupted deletion of files | Missed | 2,733 | 367 |

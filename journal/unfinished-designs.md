@@ -16,7 +16,7 @@ What each still needs, and where that starts in the code.
 [They are built](several-groups.md). `GroupSupport` lists the steps and settings that still need one group.
 
 - A rollback may rightly revive a deleted group. `HostedReplicas` would need each slot's presence at the time of the copy.
-- Fault cycles, file limits and `FullDiskCheck` measure a whole disk. They need the adapter to say which group a path belongs to.
+- Fault cycles and `FullDiskCheck` measure a whole disk. `ReplicaFiles` can tell them which group a path belongs to.
 - Each message belongs to one group, so a connection cannot carry several. Ratis's gRPC needs a send of the host itself.
 - Splits, merges and a metadata group have no steps.
 

@@ -1,21 +1,31 @@
 package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.coverage.Precondition;
+import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.GroupHost;
+import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.Prober;
 import io.crashpoint.triage.probe.RunPosition;
@@ -24,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -141,12 +152,134 @@ class SeveralGroupsIT {
   }
 
   @Test
+  void deletionThatIsNotStoredIsNotAttributedToTheNextActionOfAnotherGroup() {
+    String script =
+        "{cluster: {groups: 2}, steps: [{write: 2}, {delete_group: 1}, {write: 2}, {crash: {nodes: A, kind: process-kill}}]}";
+    try (Build build = ScriptRuns.loadBuild("raft")) {
+      LoadedTarget target =
+          build
+              .target()
+              .withTarget(
+                  new ForwardingTarget(build.target().getTarget()) {
+                    @Override
+                    public GroupHost startHost(GroupHost.Environment environment)
+                        throws IOException {
+                      return new UnstoredDeletionHost(super.startHost(environment));
+                    }
+                  });
+      Scenario scenario = build.createScenario(ConfigReader.parse("script.yaml", script));
+      RunOutcome outcome = Simulation.runScenario(target, scenario, RunListener.NONE);
+
+      assertThat(Attributor.findCauses(target, scenario, outcome))
+          .extracting(Cause::signature)
+          .containsExactly(
+              "group-returned: the host opened a replica that it had deleted or never created");
+    }
+  }
+
+  /** Stops a replica at its deletion, and leaves its directory. */
+  private record UnstoredDeletionHost(GroupHost host) implements GroupHost {
+    @Override
+    public CompletionStage<?> createReplica(int groupNumber, boolean rejoining) throws IOException {
+      return host.createReplica(groupNumber, rejoining);
+    }
+
+    @Override
+    public CompletionStage<?> deleteReplica(int groupNumber) {
+      return host.findReplica(groupNumber).stopNode();
+    }
+
+    @Override
+    public TargetNode findReplica(int groupNumber) {
+      return host.findReplica(groupNumber);
+    }
+  }
+
+  @Test
+  void ratisRefusesGrpcWithSeveralGroupsAndNeverDrawsIt() {
+    try (Build build = ScriptRuns.loadBuild("ratis")) {
+      assertThatThrownBy(
+              () ->
+                  build.createScenario(
+                      ConfigReader.parse(
+                          "run.yaml", "{cluster: {groups: 2}, library: {use_grpc: true}}")))
+          .hasMessageContaining("library setting 'use_grpc' needs cluster.groups: 1");
+      ScenarioFactory factory =
+          new ScenarioFactory(
+              ConfigReader.parse("run.yaml", "cluster: {groups: 2}"),
+              build.target().getTarget(),
+              "0");
+      for (int seed = 0; seed < 32; seed++) {
+        assertThat(factory.createScenario(Schedule.createFresh(0, seed)).library())
+            .containsEntry("use_grpc", "false");
+      }
+    }
+  }
+
+  @Test
+  void generatedCommandsOfAnExactSizeGoToOneGroup() {
+    List<Integer> groupCounts = new ArrayList<>();
+    try (Build build = ScriptRuns.loadBuild("raft")) {
+      ScenarioFactory factory =
+          new ScenarioFactory(
+              ConfigReader.parse("run.yaml", "cluster: {groups: 8}"),
+              build.target().getTarget(),
+              "0");
+      for (int seed = 0; seed < 2_000; seed++) {
+        int selectedCount = 1;
+        for (Step step : factory.createScenario(Schedule.createFresh(0, seed)).steps()) {
+          if (step instanceof Step.SelectGroups selection) {
+            selectedCount = selection.groups().listNumbers().size();
+          } else if (step instanceof Step.WriteSized) {
+            groupCounts.add(selectedCount);
+          }
+        }
+      }
+    }
+
+    assertThat(groupCounts).hasSizeGreaterThan(20).containsOnly(1);
+  }
+
+  @Test
+  void reportListsWhatSeveralGroupsExclude() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("run.yaml", "{cluster: {groups: 2}, steps: [{write: 1}]}");
+
+    launcher.runCommand("check", "run.yaml", "--runs", 1, "--output", "out").assertStatus(0);
+
+    assertThat(directory.resolve("out/summary.json"))
+        .content()
+        .contains("off_with_several_groups", "the full-disk check");
+    assertThat(directory.resolve("out/report.html"))
+        .content()
+        .contains("off in runs with several groups");
+  }
+
+  @Test
   void replicaOfAVoterIsNotDeleted() {
     RunOutcome outcome =
         ScriptRuns.runScript("cluster: {groups: 2}, steps: [{write: 1}, {delete_replica: B}]");
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).contains("had not removed B");
+  }
+
+  /** C would start with the voters A, B and C, and could win the vote of B's empty successor. */
+  @Test
+  void replicaIsNotDeletedWhileAnInitialVoterHasYetToStart() {
+    try (Build build = ScriptRuns.loadBuild("ratis")) {
+      RunOutcome outcome =
+          ScriptRuns.runScript(
+              build,
+              """
+              cluster: {voters: 3, spares: 1, groups: 2},
+              steps: [{write: 1}, {crash: {nodes: C, kind: process-kill, downtime: 1h}}, {create_group: 2},
+                {select_groups: 2}, {write: 3}, {move_replica: {from: B, to: D}}]
+              """);
+
+      assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+      assertThat(outcome.message()).contains("C still had the configuration");
+    }
   }
 
   @Test

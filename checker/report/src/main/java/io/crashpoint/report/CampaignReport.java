@@ -324,6 +324,7 @@ public record CampaignReport(
             + " of "
             + CoverageGoal.listGoals().size()
             + " situations never reached");
+    checkCoverage.describeGroupExclusions().ifPresent(phrases::add);
     if (uncoveredSites != null) {
       uncoveredSites
           .listGroups()

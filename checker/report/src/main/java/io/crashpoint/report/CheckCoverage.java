@@ -6,8 +6,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** Which of the rules' checks a campaign has exercised. It does not change the verdict. */
-public record CheckCoverage(List<Row> rows) {
+/**
+ * Which of the rules' checks a campaign has exercised. It does not change the verdict.
+ *
+ * @param groupExclusions the settings, faults and checks that its runs with several groups omit
+ */
+public record CheckCoverage(List<Row> rows, List<String> groupExclusions) {
+  /** Says what the runs with several groups omit; empty if the campaign has none. */
+  public Optional<String> describeGroupExclusions() {
+    return groupExclusions.isEmpty()
+        ? Optional.empty()
+        : Optional.of("off in runs with several groups: " + String.join(", ", groupExclusions));
+  }
+
   /** Returns the name of {@code state} in reports. */
   public static String formatState(State state) {
     return switch (state) {

@@ -115,6 +115,10 @@ public final class SummaryWriter {
       reached.put(ValueType.formatName(goal), totals.getReachCount(goal));
     }
     writeCheckCoverage(summary.putArray("rule_checks"), report.checkCoverage());
+    List<String> groupExclusions = report.checkCoverage().groupExclusions();
+    if (!groupExclusions.isEmpty()) {
+      groupExclusions.forEach(summary.putArray("off_with_several_groups")::add);
+    }
     UncoveredSites sites = report.uncoveredSites();
     if (sites != null) {
       ObjectNode coverage = summary.putObject("library_coverage");

@@ -289,7 +289,7 @@ class VerdictPropertyTest {
         new Usage(0, 0, 0, 0),
         TIME,
         null,
-        new CheckCoverage(List.of()),
+        new CheckCoverage(List.of(), List.of()),
         gate,
         new Tracking(History.EMPTY, List.of(), List.of(bugs)));
   }

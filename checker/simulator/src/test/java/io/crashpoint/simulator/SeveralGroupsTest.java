@@ -10,7 +10,9 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.generation.ScenarioFactory;
+import io.crashpoint.scenario.groups.GroupSupport;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fake.FakeHostTarget;
@@ -52,16 +54,19 @@ class SeveralGroupsTest {
         - write: 1
       """;
 
-  @Test
-  void correctHostPasses() {
-    assertThat(runScenario(Defect.NONE, LIFE_CYCLE, RunListener.NONE).verdict())
-        .isEqualTo(Verdict.PASS);
+  @ParameterizedTest
+  @CsvSource({"NONE", "OPENS_IN_BACKGROUND", "DEFERS_FILE_REMOVAL"})
+  void correctHostPasses(Defect design) {
+    assertThat(runScenario(design, LIFE_CYCLE, RunListener.NONE).verdict()).isEqualTo(Verdict.PASS);
   }
 
   @ParameterizedTest
   @CsvSource({
     "UNSYNCED_DELETION, GROUP_RETURNED, group-1",
     "DELETES_EMPTY_REPLICAS, GROUP_LOST, group-0",
+    "OPENS_NO_REPLICA, GROUP_LOST, group-0",
+    "KEEPS_DELETED_FILES, RESOURCE_LEAK, ''",
+    "EXCEEDS_FILE_LIMIT, RESOURCE_LEAK, ''",
     "REUSES_DELETED_DATA, GROUP_RETURNED, group-1.1",
     "DELETES_NEIGHBOR, DURABLE_ENTRY_LOST, group-2",
     "MISROUTES_CALLS, UNSAVED_WRITE_ACKNOWLEDGED, group-2",
@@ -237,6 +242,19 @@ class SeveralGroupsTest {
     assertThatThrownBy(() -> createScenario(new FakeHostTarget(Defect.NONE), yaml))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void listsFileLimitsAsExcludedOnlyWithoutTheOwnersOfFiles() {
+    List<Profile> profiles =
+        ConfigReader.parse("test.yaml", "cluster: {groups: [1, 2]}").profiles();
+
+    assertThat(GroupSupport.listExclusions(profiles, new FakeHostTarget(Defect.NONE)))
+        .contains("file limits", "the full-disk check", "faults.restore_percent");
+    assertThat(
+            GroupSupport.listExclusions(profiles, new FakeHostTarget(Defect.DEFERS_FILE_REMOVAL)))
+        .contains("the full-disk check")
+        .doesNotContain("file limits");
   }
 
   @Test

@@ -171,4 +171,14 @@ public abstract class ForwardingTarget implements Target {
   public GroupHost startHost(GroupHost.Environment environment) throws IOException {
     return delegate.startHost(environment);
   }
+
+  @Override
+  public GroupHost.@Nullable ReplicaFiles getReplicaFiles() {
+    return delegate.getReplicaFiles();
+  }
+
+  @Override
+  public Set<String> getSingleGroupSettings() {
+    return delegate.getSingleGroupSettings();
+  }
 }

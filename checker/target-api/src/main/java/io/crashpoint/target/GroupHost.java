@@ -2,6 +2,7 @@ package io.crashpoint.target;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,39 @@ public interface GroupHost {
 
     /** Reports that the host stopped itself. The incarnation ends. */
     void reportFailure(Throwable cause);
+  }
+
+  /**
+   * Maps each file of a host to its replica. Once faults have ended, a host must delete every file
+   * that is neither shared nor owned by one of its replicas, and {@link Target#getFileLimits}
+   * applies to the files of each replica.
+   */
+  @FunctionalInterface
+  interface ReplicaFiles {
+    /**
+     * The owner of a file that outlives replicas, such as a registry, a tombstone or a shared log.
+     */
+    int HOST = -1;
+
+    /**
+     * The owner of a file that an idle host does not need, such as one of an unfinished deletion.
+     */
+    int NO_OWNER = -2;
+
+    /**
+     * Returns the group number of the replica that owns a file, {@link #HOST} or {@link #NO_OWNER}.
+     *
+     * @param path relative to the data directory
+     */
+    int getOwner(String path);
+  }
+
+  /**
+   * Completes once the host has opened every replica on its disk. It is the first call, and a host
+   * that opens replicas in the background or at their first use overrides it.
+   */
+  default CompletionStage<?> openReplicas() throws IOException {
+    return CompletableFuture.completedFuture(true);
   }
 
   /**

@@ -4,6 +4,8 @@ import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.ProtocolProfile;
 import java.io.IOException;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The adapter of one library, found by {@link java.util.ServiceLoader}. One instance serves many
@@ -53,10 +55,20 @@ public interface Target extends TargetDeclarations {
 
   /**
    * Starts a process in a run with several groups, in place of {@link #formatNode} and {@link
-   * #startNode}. It opens every replica that its disk has before it returns; their recovery may
-   * continue on executors.
+   * #startNode}. It opens every replica that its disk has, before it returns or in {@link
+   * GroupHost#openReplicas}; their recovery may continue on executors.
    */
   default GroupHost startHost(GroupHost.Environment environment) throws IOException {
     throw new UnsupportedOperationException("the adapter does not implement startHost");
+  }
+
+  /** Returns the owners of a host's files, or null, which turns off the checks that need them. */
+  default GroupHost.@Nullable ReplicaFiles getReplicaFiles() {
+    return null;
+  }
+
+  /** Returns the library settings of which a host supports only the first choice. */
+  default Set<String> getSingleGroupSettings() {
+    return Set.of();
   }
 }

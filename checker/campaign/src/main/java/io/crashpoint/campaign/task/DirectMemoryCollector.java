@@ -1,5 +1,6 @@
 package io.crashpoint.campaign.task;
 
+import io.crashpoint.task.NativeHeap;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
@@ -9,6 +10,8 @@ import java.util.concurrent.TimeUnit;
  * Requests a garbage collection when direct buffers, such as a library's mapped files, have grown.
  * They fill no heap, so the JVM would keep the dead ones until they are as large as the heap.
  * -XX:MaxDirectMemorySize would do the same, but fail a run whose live buffers exceed it.
+ *
+ * <p>It also trims the native heap, since freed buffers stay resident until then.
  */
 final class DirectMemoryCollector implements AutoCloseable {
   /** A short campaign ends before it pays for loading the management classes. */
@@ -17,17 +20,24 @@ final class DirectMemoryCollector implements AutoCloseable {
   private static final long INTERVAL_MILLIS = 100;
 
   private final long minGrowthBytes;
+  private final Runnable trimAction;
   private long lowestBytes;
+  private long previousBytes;
+
+  /** The sum of the decreases of the buffers' size since the last trim. */
+  private long freedBytes;
+
   private volatile boolean closed;
 
   /** Lets the buffers grow by {@code minGrowthBytes}, or to twice the live ones if that is more. */
-  DirectMemoryCollector(long minGrowthBytes) {
+  DirectMemoryCollector(long minGrowthBytes, Runnable trimAction) {
     this.minGrowthBytes = minGrowthBytes;
+    this.trimAction = trimAction;
   }
 
   static DirectMemoryCollector startCollector() {
     DirectMemoryCollector collector =
-        new DirectMemoryCollector(Runtime.getRuntime().maxMemory() / 6);
+        new DirectMemoryCollector(Runtime.getRuntime().maxMemory() / 6, NativeHeap::trimHeap);
     collector.scheduleCheck(FIRST_DELAY_MILLIS);
     return collector;
   }
@@ -37,7 +47,7 @@ final class DirectMemoryCollector implements AutoCloseable {
         .execute(
             () -> {
               if (!closed) {
-                checkBuffers();
+                checkBuffers(getUsedBytes());
                 scheduleCheck(INTERVAL_MILLIS);
               }
             });
@@ -46,8 +56,13 @@ final class DirectMemoryCollector implements AutoCloseable {
   /**
    * Another thread frees the dead buffers after a collection, so a later call sees the live size.
    */
-  void checkBuffers() {
-    long usedBytes = getUsedBytes();
+  void checkBuffers(long usedBytes) {
+    freedBytes += Math.max(0, previousBytes - usedBytes);
+    previousBytes = usedBytes;
+    if (freedBytes > minGrowthBytes) {
+      freedBytes = 0;
+      trimAction.run();
+    }
     lowestBytes = Math.min(lowestBytes, usedBytes);
     if (usedBytes - lowestBytes > Math.max(minGrowthBytes, lowestBytes)) {
       lowestBytes = usedBytes;
@@ -55,7 +70,7 @@ final class DirectMemoryCollector implements AutoCloseable {
     }
   }
 
-  private static long getUsedBytes() {
+  static long getUsedBytes() {
     return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
         .filter(pool -> pool.getName().equals("direct"))
         .mapToLong(BufferPoolMXBean::getMemoryUsed)

@@ -21,6 +21,7 @@ import io.crashpoint.report.TotalsChecks;
 import io.crashpoint.report.Usage;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.groups.GroupSupport;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
 import io.crashpoint.task.CampaignProgress;
@@ -128,7 +129,8 @@ public final class StateReports {
             : UncoveredSites.findSites(build.target().listLibrarySites(), search::hasFeature);
     var checkCoverage =
         new CheckCoverage(
-            CoverageTable.listRows(build.target(), search.getTotals()::getPreconditionCount));
+            CoverageTable.listRows(build.target(), search.getTotals()::getPreconditionCount),
+            GroupSupport.listExclusions(inputs.config().profiles(), build.target().getTarget()));
     return new CampaignReport(
         build.createCampaign(inputs.config()),
         search.getTotals(),

@@ -102,6 +102,7 @@ public enum Precondition {
   JOINT_EXIT(Rule.NO_PROGRESS, "changed voters at the end of a run"),
   CLOSED_DELETED_FILES(Rule.RESOURCE_LEAK, "a member without faults at the end of a run"),
   FILE_LIMITS(Rule.RESOURCE_LEAK, "an idle member with a file that a limit names"),
+  DELETED_REPLICA_FILES(Rule.RESOURCE_LEAK, "an idle host that had deleted a replica"),
   CLOSED_FILES_AT_STOP(ClaimLevel.CLIENTS, Rule.RESOURCE_LEAK, "a completed stop"),
   HOST_OUTLIVES_NODE(
       ClaimLevel.CLIENTS, Rule.ACTIVE_AFTER_STOP, "a process that outlived its node"),

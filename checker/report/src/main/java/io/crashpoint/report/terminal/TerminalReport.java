@@ -138,6 +138,10 @@ public final class TerminalReport {
         .checkCoverage()
         .describeUnchecked()
         .ifPresent(text -> lines.add(formatLine("unchecked", text)));
+    report
+        .checkCoverage()
+        .describeGroupExclusions()
+        .ifPresent(text -> lines.add(formatLine("unchecked", text)));
     lines.add(
         "time          "
             + Formats.formatDecimal(report.usage().elapsedSeconds())

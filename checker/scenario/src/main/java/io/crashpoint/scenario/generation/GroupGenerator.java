@@ -53,7 +53,12 @@ final class GroupGenerator {
       return generated;
     }
     List<Step> primarySteps = generated.stream().filter(GroupSupport::isSupported).toList();
-    Groups primaries = drawPrimaries();
+    Groups drawn = drawPrimaries();
+    // The sizes of commands are planned for the memory of one group.
+    Groups primaries =
+        primarySteps.stream().anyMatch(Step.WriteSized.class::isInstance)
+            ? Groups.createSingleton(drawn.listNumbers().get(0))
+            : drawn;
     for (int number = 0; number < settings.getInt(ClusterSettings.GROUPS); number++) {
       if (!primaries.containsGroup(number)) {
         votersByGroup.put(number, Nodes.createNamed(settings.getInitialVoters()));

@@ -179,9 +179,12 @@ record ResolvedProfile(
     return retention == null ? 0 : retention.entryCount();
   }
 
-  SortedMap<String, String> drawLibrarySettings(RandomStream random) {
+  SortedMap<String, String> drawLibrarySettings(Settings settings, RandomStream random) {
     SortedMap<String, String> library = new TreeMap<>();
     libraryChoices.forEach((name, values) -> library.put(name, random.drawElement(values)));
+    if (settings.hasSeveralGroups()) {
+      library.putAll(GroupSupport.getRequiredLibrarySettings(target));
+    }
     return library;
   }
 
@@ -210,6 +213,9 @@ record ResolvedProfile(
               .toList());
     }
     changeable.keySet().retainAll(target.getChangeableSettings());
+    if (settings.hasSeveralGroups()) {
+      changeable.keySet().removeAll(target.getSingleGroupSettings());
+    }
     changeable.values().removeIf(values -> values.stream().distinct().count() < 2);
     return changeable;
   }

@@ -2,6 +2,7 @@ package io.crashpoint.scenario.groups;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.ConfigException;
+import io.crashpoint.scenario.config.LibrarySettings;
 import io.crashpoint.scenario.config.Profile;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
@@ -13,9 +14,13 @@ import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Target;
 import io.crashpoint.trace.ClaimLevel;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** The settings and steps that exclude several groups, or need them. */
 public final class GroupSupport {
@@ -91,6 +96,7 @@ public final class GroupSupport {
     // A profile that also has runs with one group uses these settings there.
     if (!groupCounts.contains(1L)) {
       checkSettings(profile);
+      checkLibrarySettings(profile, target);
     }
   }
 
@@ -106,6 +112,46 @@ public final class GroupSupport {
         && profile.getChoices(EnvironmentSettings.DISK_MODEL).contains(DiskModel.CORRUPT)) {
       throw createError(profile, "disk.model: corrupt needs cluster.groups: 1");
     }
+  }
+
+  private static void checkLibrarySettings(Profile profile, Target target) {
+    Map<String, List<String>> choices = new LibrarySettings(target).resolveChoices(profile);
+    getRequiredLibrarySettings(target)
+        .forEach(
+            (name, value) -> {
+              if (LibrarySettings.isGiven(profile, name)
+                  && !Objects.requireNonNull(choices.get(name)).stream().allMatch(value::equals)) {
+                throw createError(
+                    profile, "library setting '" + name + "' needs cluster.groups: 1");
+              }
+            });
+  }
+
+  /** Returns the library settings that have one value in every run with several groups. */
+  public static SortedMap<String, String> getRequiredLibrarySettings(Target target) {
+    SortedMap<String, String> required = new TreeMap<>();
+    target.getSettingChoices().forEach((name, choices) -> required.put(name, choices.get(0)));
+    required.keySet().retainAll(target.getSingleGroupSettings());
+    return required;
+  }
+
+  /**
+   * Returns what the runs of {@code profiles} with several groups omit; nothing if there are none.
+   */
+  public static List<String> listExclusions(List<Profile> profiles, Target target) {
+    if (profiles.stream()
+        .allMatch(profile -> Collections.max(profile.getChoices(ClusterSettings.GROUPS)) == 1)) {
+      return List.of();
+    }
+    List<String> exclusions = new ArrayList<>();
+    SINGLE_GROUP_SETTINGS.forEach(setting -> exclusions.add(setting.getKey()));
+    getRequiredLibrarySettings(target).keySet().forEach(name -> exclusions.add("library." + name));
+    exclusions.addAll(
+        List.of("damaged disks", "lost files", "fault cycles", "the full-disk check"));
+    if (target.getReplicaFiles() == null) {
+      exclusions.add("file limits");
+    }
+    return exclusions;
   }
 
   private static ConfigException createError(Profile profile, String problem) {

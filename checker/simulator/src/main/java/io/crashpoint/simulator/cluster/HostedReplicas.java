@@ -71,6 +71,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   private @Nullable GroupMember latestMember;
   private @Nullable GroupMember violatingMember;
   private boolean stopping;
+  private boolean replicaDeleted;
 
   /** Requests wait for the end of the host's recovery, which then runs as it does in a probe. */
   private boolean acceptingRequests;
@@ -134,6 +135,20 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     return getSlot(groupNumber).isFinished();
   }
 
+  /**
+   * Returns whether the host must have no replica of {@code groupNumber}, and has no request for
+   * one.
+   */
+  boolean isAbsent(int groupNumber) {
+    Slot slot = findSlot(groupNumber);
+    return slot == null || (slot.presence == Presence.ABSENT && slot.nextMember == null);
+  }
+
+  /** Returns whether the host has completed a deletion in this run. */
+  boolean hasDeletedReplica() {
+    return replicaDeleted;
+  }
+
   /** Returns whether the host has completed every request. */
   boolean isFinished() {
     return slots.stream().allMatch(Slot::isFinished);
@@ -184,6 +199,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
       slot.presence = Presence.ABSENT;
       slot.member.recordDeletion(cluster.getNetwork().createMessageId());
       requested.recordDeletion(number);
+      replicaDeleted = true;
     } else if (slot.presence == Presence.CREATING) {
       slot.presence = Presence.PRESENT;
     }
@@ -225,6 +241,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
           slot.member.wasDeleted() || slot.member.getGroup().getGeneration() > 0);
       if (slot.presence == Presence.PRESENT) {
         slot.member.createReplica(slot.member.getGroup().getContext(), incarnation);
+        host.routeCalls(slot.member.getReplica(), slot.member.getGroup().getNumber());
         members.add(slot.member);
       }
     }

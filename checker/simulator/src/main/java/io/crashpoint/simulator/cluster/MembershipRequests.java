@@ -117,7 +117,7 @@ public final class MembershipRequests {
       return "a requested voter change may still add " + NodeSet.formatNodes(nodes & pendingVoters);
     }
     for (ClusterNode peer : group.getCluster().getNodes()) {
-      Configuration known = validator.getNodeView(peer.getId()).configuration();
+      Configuration known = getKnownConfiguration(peer);
       long voters = known.voters() | known.outgoingVoters();
       if ((voters & nodes) != 0
           && NodeSet.contains(voters & ~nodes, peer.getId())
@@ -126,6 +126,14 @@ public final class MembershipRequests {
       }
     }
     return null;
+  }
+
+  /** An initial voter that has reported no configuration yet will start with the initial one. */
+  private Configuration getKnownConfiguration(ClusterNode peer) {
+    Configuration reported = group.getValidator().getNodeView(peer.getId()).configuration();
+    return reported.voters() == 0 && !group.getMember(peer).wasDeleted()
+        ? new Configuration(context.scenario().settings().getInitialVoters(), 0, 0)
+        : reported;
   }
 
   public void addLearner(ClusterNode leader, int node) {

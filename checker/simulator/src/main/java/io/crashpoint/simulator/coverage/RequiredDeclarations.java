@@ -56,7 +56,8 @@ final class RequiredDeclarations {
           FOREIGN_DIRECTORY,
           REQUESTED_BACKUP ->
           workloads.isEmpty() && !target.hasClients();
-      case RESTART_AFTER_CREATION, RESTART_AFTER_DELETION -> target.hostsGroups();
+      case RESTART_AFTER_CREATION, RESTART_AFTER_DELETION, DELETED_REPLICA_FILES ->
+          target.hostsGroups();
       case FOREIGN_TERM -> workloads.isEmpty() && !target.hasClients() && !target.usesSockets();
       default -> true;
     };
@@ -105,6 +106,8 @@ final class RequiredDeclarations {
           case REFUSAL -> listMissing(Capability.DEFINITE_REFUSALS);
           case FILE_LIMITS ->
               listUnless(!target.getFileLimits(defaultSettings).isEmpty(), "getFileLimits");
+          case DELETED_REPLICA_FILES ->
+              listUnless(target.getReplicaFiles() != null, "getReplicaFiles");
           case CLOSED_FILES_AT_STOP ->
               listMissing(Capability.CLEAN_STOP, Capability.STOP_CLOSES_FILES);
           case HOST_OUTLIVES_NODE -> listMissing(Capability.CLEAN_STOP, Capability.STOP_ENDS_WORK);

@@ -1,10 +1,12 @@
 package io.crashpoint.simulator.liveness;
 
+import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.ResourceUsage;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -12,14 +14,18 @@ import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.FileLimit;
+import io.crashpoint.target.GroupHost.ReplicaFiles;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cluster that serves clients again must also finish. A leftover harms only much later: a
@@ -33,6 +39,10 @@ final class CleanupCheck {
   private final LivenessCheck liveness;
   private final FaultMonitor faults;
   private final long initialVoters;
+  private final boolean hosted;
+
+  /** Null with one group, or if the target does not declare the owners of its files. */
+  private final @Nullable ReplicaFiles replicaFiles;
 
   CleanupCheck(
       RunContext context, ConsensusGroup group, TraceValidator validator, LivenessCheck liveness) {
@@ -42,6 +52,8 @@ final class CleanupCheck {
     this.liveness = liveness;
     faults = new FaultMonitor(context, group);
     initialVoters = context.scenario().settings().getInitialVoters();
+    hosted = context.scenario().settings().hasSeveralGroups();
+    replicaFiles = hosted ? context.target().getTarget().getReplicaFiles() : null;
   }
 
   void checkCleanup() {
@@ -57,12 +69,19 @@ final class CleanupCheck {
       node.withIncarnation(incarnation -> requireClosedFiles(node, incarnation.getDisk()));
     }
     checkFileLimits();
+    // Group 0 always exists, and one check covers the files of all groups.
+    if (replicaFiles != null && group.getNumber() == 0) {
+      for (ClusterNode node : cluster.getNodes()) {
+        node.withIncarnation(
+            incarnation -> requireNoOrphans(node, incarnation.getDisk(), replicaFiles));
+      }
+    }
   }
 
   /** Requires the declared limits of every member, also of one with damaged files. */
   void checkFileLimits() {
-    // The limits are those of one replica, and the checker cannot tell whose a file is.
-    if (cluster.getGroups().size() > 1) {
+    // The limits are those of one replica.
+    if (hosted && replicaFiles == null) {
       return;
     }
     for (ClusterNode node :
@@ -80,7 +99,8 @@ final class CleanupCheck {
     if (!faults.isFaultFree(0)) {
       return;
     }
-    Supplier<ResourceUsage> usage = () -> disk.measureUsage(limit.paths().asMatchPredicate());
+    Predicate<String> limited = limit.paths().asMatchPredicate().and(this::isReplicaFile);
+    Supplier<ResourceUsage> usage = () -> disk.measureUsage(limited);
     ResourceUsage initialUsage = usage.get();
     if (initialUsage.fileCount() > 0) {
       validator.recordPrecondition(Precondition.FILE_LIMITS);
@@ -88,12 +108,8 @@ final class CleanupCheck {
     if (isWithinLimit(initialUsage, limit)) {
       return;
     }
-    // The wait evaluates its condition after each task, and a measurement visits every file.
-    AtomicBoolean ended = new AtomicBoolean();
-    Runnable poll = () -> ended.set(!faults.isFaultFree(0) || isWithinLimit(usage.get(), limit));
-    WaitResult result = liveness.progress.waitUntil(ended::get, poll);
-    poll.run();
-    if (!ended.get() && liveness.stalls.requireVerdict(result, "the node exceeded a file limit")) {
+    if (!waitForDeletion(
+        () -> isWithinLimit(usage.get(), limit), "the node exceeded a file limit")) {
       ResourceUsage kept = usage.get();
       String problem =
           kept.fileCount() > limit.maxCount()
@@ -102,8 +118,53 @@ final class CleanupCheck {
       node.handleFailure(
           Event.FailureKind.LEAKED,
           new FailureCause(
-              "the idle node kept " + problem + " for " + limit.paths(),
+              "the idle node kept "
+                  + problem
+                  + " for "
+                  + limit.paths()
+                  + (hosted ? " in " + group.getTrace().getName() : ""),
               "the limit for " + limit.paths()));
+    }
+  }
+
+  private boolean isReplicaFile(String path) {
+    return replicaFiles == null || replicaFiles.getOwner(path) == group.getNumber();
+  }
+
+  /** Returns false if {@code deleted} remains false in a wait without faults, which is a leak. */
+  private boolean waitForDeletion(BooleanSupplier deleted, String problem) {
+    // The wait evaluates its condition after each task, and a measurement visits every file.
+    AtomicBoolean ended = new AtomicBoolean();
+    Runnable poll = () -> ended.set(!faults.isFaultFree(0) || deleted.getAsBoolean());
+    WaitResult result = liveness.progress.waitUntil(ended::get, poll);
+    poll.run();
+    return ended.get() || !liveness.stalls.requireVerdict(result, problem);
+  }
+
+  /** Requires that the host deletes the files of the replicas that it does not have. */
+  private void requireNoOrphans(ClusterNode node, SimulatedDisk disk, ReplicaFiles files) {
+    if (!faults.isFaultFree(0)) {
+      return;
+    }
+    validator.recordPrecondition(Precondition.DELETED_REPLICA_FILES, node.hasDeletedReplica());
+    Predicate<String> orphaned =
+        path -> {
+          int owner = files.getOwner(path);
+          return owner != ReplicaFiles.HOST
+              && !WorkloadDriver.isWorkloadPath(path)
+              && node.isReplicaAbsent(owner);
+        };
+    Supplier<Optional<String>> orphan =
+        () ->
+            disk.captureState().listFiles().stream()
+                .map(FileSummary::path)
+                .filter(orphaned)
+                .findFirst();
+    String problem = "the idle host kept a file of no existing replica";
+    if (orphan.get().isPresent() && !waitForDeletion(() -> orphan.get().isEmpty(), problem)) {
+      node.handleFailure(
+          Event.FailureKind.LEAKED,
+          new FailureCause(problem + ": " + orphan.get().orElseThrow(), problem));
     }
   }
 

@@ -54,12 +54,22 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
           GroupHost startedHost = context.target().getTarget().startHost(this);
           host = startedHost;
           process.setHostRelease(startedHost::releaseResources);
-          checkOpenGroups();
-          if (process.isAlive()) {
-            started = true;
-            completion.run();
-          }
+          var unused =
+              startedHost
+                  .openReplicas()
+                  .whenComplete((result, failure) -> finishStart(failure, completion));
         });
+  }
+
+  private void finishStart(@Nullable Throwable failure, Runnable completion) {
+    if (failure != null) {
+      process.reportFailure(failure);
+    }
+    checkOpenGroups();
+    if (process.isAlive()) {
+      started = true;
+      completion.run();
+    }
   }
 
   private void checkOpenGroups() {
@@ -87,9 +97,16 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
     }
     openGroups.set(groupNumber);
     Replica replica = catalog.openReplica(groupNumber);
-    replica.setRouter(() -> host == null ? null : host.findReplica(groupNumber));
+    routeCalls(replica, groupNumber);
     replica.openHostedWorkload(catalog.getWorkloadName(groupNumber));
     return replica;
+  }
+
+  /**
+   * Passes the calls of {@code replica} to the library that the host has for {@code groupNumber}.
+   */
+  public void routeCalls(Replica replica, int groupNumber) {
+    replica.setRouter(() -> host == null ? null : host.findReplica(groupNumber));
   }
 
   /** Records that the host has completed the deletion of its replica of {@code groupNumber}. */
@@ -106,7 +123,7 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
     process.submitTask(() -> call.run(Objects.requireNonNull(host)));
   }
 
-  /** Returns whether the adapter's start has returned. Its replicas may still be recovering. */
+  /** Returns whether the host has opened its replicas, which may still be recovering. */
   public boolean isStarted() {
     return started;
   }

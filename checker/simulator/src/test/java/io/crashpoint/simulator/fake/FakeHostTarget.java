@@ -1,15 +1,20 @@
 package io.crashpoint.simulator.fake;
 
 import io.crashpoint.scenario.setting.Groups;
+import io.crashpoint.simulator.node.HostProcess;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.FileLimit;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.GroupHost;
+import io.crashpoint.target.GroupHost.ReplicaFiles;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.TargetNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +27,16 @@ public final class FakeHostTarget extends ForwardingTarget {
     NONE,
     /** It is correct: after an I/O error, it starts without that replica. */
     SKIPS_UNREADABLE_REPLICAS,
+    /** It is correct: it opens its replicas 50 ms after its start. */
+    OPENS_IN_BACKGROUND,
+    /** It is correct: it removes the files of a deleted replica 5 s later, or at a start. */
+    DEFERS_FILE_REMOVAL,
+    /** It never removes them. */
+    KEEPS_DELETED_FILES,
+    /** It removes them, but has a second file of a limited kind in group 2. */
+    EXCEEDS_FILE_LIMIT,
+    /** It completes its opening in the background without opening a replica. */
+    OPENS_NO_REPLICA,
     UNSYNCED_DELETION,
     /** It takes a replica without entries for a leftover at each start. */
     DELETES_EMPTY_REPLICAS,
@@ -48,6 +63,22 @@ public final class FakeHostTarget extends ForwardingTarget {
   }
 
   @Override
+  public ReplicaFiles getReplicaFiles() {
+    return removesFiles() || defect == Defect.KEEPS_DELETED_FILES
+        ? path -> path.startsWith("group-") ? path.charAt(6) - '0' : ReplicaFiles.NO_OWNER
+        : null;
+  }
+
+  @Override
+  public List<FileLimit> getFileLimits(NodeSettings settings) {
+    return List.of(new FileLimit(".*/state(\\.old)?", 1));
+  }
+
+  private boolean removesFiles() {
+    return defect == Defect.DEFERS_FILE_REMOVAL || defect == Defect.EXCEEDS_FILE_LIMIT;
+  }
+
+  @Override
   public GroupHost startHost(GroupHost.Environment environment) throws IOException {
     return new Host(environment);
   }
@@ -61,7 +92,56 @@ public final class FakeHostTarget extends ForwardingTarget {
       this.environment = environment;
       root = environment.getDataDirectory();
       syncRoot();
+      if (!opensInBackground()) {
+        openAllReplicas();
+      }
+    }
+
+    private boolean opensInBackground() {
+      return defect == Defect.OPENS_IN_BACKGROUND || defect == Defect.OPENS_NO_REPLICA;
+    }
+
+    @Override
+    public CompletionStage<?> openReplicas() {
+      if (!opensInBackground()) {
+        return CompletableFuture.completedFuture(true);
+      }
+      CompletableFuture<Boolean> opened = new CompletableFuture<>();
+      scheduleTask(
+          50,
+          host -> {
+            if (defect == Defect.OPENS_IN_BACKGROUND) {
+              openAllReplicas();
+            }
+            opened.complete(true);
+          });
+      return opened;
+    }
+
+    private void scheduleTask(long delayMillis, HostProcess.HostCall task) {
+      environment
+          .getProtocolExecutor()
+          .schedule(
+              () -> {
+                try {
+                  task.run(this);
+                } catch (IOException exception) {
+                  environment.reportFailure(exception);
+                }
+              },
+              delayMillis);
+    }
+
+    private void scheduleFileRemoval(int number) {
+      if (removesFiles()) {
+        scheduleTask(
+            5_000, host -> Files.deleteIfExists(getDeletedDirectory(number).resolve("state")));
+      }
+    }
+
+    private void openAllReplicas() throws IOException {
       for (int number = 0; number < Groups.MAX_GROUP_COUNT; number++) {
+        scheduleFileRemoval(number);
         if (Files.exists(getDirectory(number))
             && !isTakenForLeftover(number)
             && isReadable(number)) {
@@ -100,6 +180,9 @@ public final class FakeHostTarget extends ForwardingTarget {
           Files.move(getDeletedDirectory(number), getDirectory(number));
         }
         Files.createDirectories(getDirectory(number));
+        if (defect == Defect.EXCEEDS_FILE_LIMIT && number == 2) {
+          Files.createFile(getDirectory(number).resolve("state.old"));
+        }
         syncRoot();
         startReplica(number);
       }
@@ -110,6 +193,7 @@ public final class FakeHostTarget extends ForwardingTarget {
     public CompletionStage<?> deleteReplica(int number) throws IOException {
       if (replicas.remove(number) != null) {
         Files.move(getDirectory(number), getDeletedDirectory(number));
+        scheduleFileRemoval(number);
       }
       if (defect == Defect.DELETES_NEIGHBOR) {
         Files.move(getDirectory(number + 1), getDeletedDirectory(number + 1));

@@ -335,7 +335,7 @@ public final class Attributor {
     Checkpoint first = checkpoints.get(start);
     NodeAction action = first.action();
     Symptom firstSymptom = trials.findSymptom(first, CrashTrials.KILL, List.of());
-    if (start == 0 || action == null || firstSymptom == null) {
+    if (start == 0 || action == null || firstSymptom == null || isOpenedByRequest(start)) {
       return List.of(CauseBuilder.createProtocolCause(history.getContext(), symptom, masks));
     }
     if (masks.isEmpty()) {
@@ -357,6 +357,19 @@ public final class Attributor {
           first.firstWrites().get(call.path()));
     }
     return explainWindowStart(first, action, firstSymptom);
+  }
+
+  /**
+   * Returns whether a host's completion of a creation or a deletion opens the window at {@code
+   * start}. It has no checkpoint, and the next action is unrelated. After an I/O error, the error
+   * names the cause.
+   */
+  private boolean isOpenedByRequest(int start) {
+    Rule rule = symptom.violation().rule();
+    Checkpoint first = checkpoints.get(start);
+    return (rule == Rule.GROUP_LOST || rule == Rule.GROUP_RETURNED)
+        && first.ioError() == null
+        && trials.isViolated(checkpoints.get(start - 1).withReplicasOf(first), CrashTrials.KILL);
   }
 
   /** Tests whether the window that {@code action} opens needs its crash, and an earlier error. */

@@ -26,4 +26,14 @@ record Checkpoint(
     @Nullable NodeAction ioError,
     @Nullable NodeAction request,
     Map<String, NodeAction> firstWrites,
-    @Nullable FaultEffect crash) {}
+    @Nullable FaultEffect crash) {
+  /** Returns this checkpoint with the replicas that its host must have at {@code later}. */
+  Checkpoint withReplicasOf(Checkpoint later) {
+    HostObligation laterHost =
+        host == null || later.host == null
+            ? host
+            : new HostObligation(later.host.replicas(), host.groups());
+    return new Checkpoint(
+        incarnation, action, disk, obligation, laterHost, ioError, request, firstWrites, crash);
+  }
+}

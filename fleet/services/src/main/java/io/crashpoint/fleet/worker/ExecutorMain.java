@@ -11,6 +11,7 @@ import io.crashpoint.task.ArtifactStore;
 import io.crashpoint.task.CheckerId;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.NativeHeap;
 import io.crashpoint.task.TaskContext;
 import io.crashpoint.task.TaskRunner;
 import java.io.BufferedOutputStream;
@@ -116,7 +117,7 @@ public final class ExecutorMain {
             .ifPresent(campaign -> pool.execute(campaign::closeRunner));
       } else if (message instanceof ExecutorMessage.ReleaseMemory) {
         campaigns.values().forEach(OpenCampaign::releaseMemory);
-        ResidentMemory.trimNativeHeap();
+        NativeHeap.trimHeap();
       } else if (message instanceof ExecutorMessage.Reply reply) {
         Objects.requireNonNull(calls.remove(reply.callId())).complete(reply);
       }

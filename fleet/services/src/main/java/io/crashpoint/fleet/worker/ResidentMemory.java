@@ -1,15 +1,11 @@
 package io.crashpoint.fleet.worker;
 
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import javax.management.JMException;
-import javax.management.ObjectName;
-import org.slf4j.LoggerFactory;
 
 /**
  * Measures all memory of a process and its descendants: heaps, buffers, classes and native code's.
@@ -32,23 +28,6 @@ final class ResidentMemory {
       processes = Stream.concat(Stream.of(root), root.descendants()).toList();
     }
     return processes.stream().mapToLong(ResidentMemory::readProcessBytes).sum();
-  }
-
-  /**
-   * Returns this process's freed native memory to the kernel. glibc otherwise keeps the gaps
-   * between live buffers, up to 900 MiB with Ratis. Does nothing on a JVM without that command.
-   */
-  static void trimNativeHeap() {
-    try {
-      ManagementFactory.getPlatformMBeanServer()
-          .invoke(
-              new ObjectName("com.sun.management:type=DiagnosticCommand"),
-              "systemTrimNativeHeap",
-              null,
-              null);
-    } catch (JMException exception) {
-      LoggerFactory.getLogger(ResidentMemory.class).debug("cannot trim the native heap", exception);
-    }
   }
 
   private static long readProcessBytes(ProcessHandle process) {

@@ -60,6 +60,14 @@ final class RaftHost implements GroupHost {
     }
   }
 
+  /** Implements {@link ReplicaFiles}. The host has no file of its own. */
+  static int getFileOwner(String path) {
+    Matcher name = DIRECTORY_NAME.matcher(path.split("/", 2)[0]);
+    return name.matches() && name.group(2) == null
+        ? Integer.parseInt(name.group(1))
+        : ReplicaFiles.NO_OWNER;
+  }
+
   @Override
   public CompletionStage<?> createReplica(int groupNumber, boolean rejoining) throws IOException {
     if (!replicas.containsKey(groupNumber)) {

@@ -8,6 +8,7 @@ import io.crashpoint.raft.RaftSettings;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.FileLimit;
 import io.crashpoint.target.GroupHost;
+import io.crashpoint.target.GroupHost.ReplicaFiles;
 import io.crashpoint.target.KeyValueStateMachine;
 import io.crashpoint.target.LogRetention;
 import io.crashpoint.target.NodeEnvironment;
@@ -232,6 +233,11 @@ public final class RaftTarget implements Target {
   @Override
   public GroupHost startHost(GroupHost.Environment environment) throws IOException {
     return new RaftHost(environment);
+  }
+
+  @Override
+  public ReplicaFiles getReplicaFiles() {
+    return RaftHost::getFileOwner;
   }
 
   static TargetNode startNode(

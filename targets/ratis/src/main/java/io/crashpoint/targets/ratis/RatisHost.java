@@ -13,6 +13,8 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.GroupManagementRequest;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * group that is created again has the id of the deleted one.
  */
 final class RatisHost implements GroupHost {
+  private static final Pattern GROUP_PATH =
+      Pattern.compile("00000000-0000-0001-0000-(\\p{XDigit}{12})/.*");
+
   private final Environment environment;
   private final RaftServer server;
   private final ClientId clientId = ClientId.randomId();
@@ -66,6 +71,12 @@ final class RatisHost implements GroupHost {
 
   private static int getGroupNumber(RaftGroupId groupId) {
     return (int) groupId.getUuid().getLeastSignificantBits();
+  }
+
+  /** Implements {@link ReplicaFiles}. Ratis names a group's directory after the group's id. */
+  static int getFileOwner(String path) {
+    Matcher matcher = GROUP_PATH.matcher(path);
+    return matcher.matches() ? Integer.parseInt(matcher.group(1), 16) : ReplicaFiles.NO_OWNER;
   }
 
   private StateMachine createStateMachine(RaftGroupId groupId) {
