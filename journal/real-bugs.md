@@ -55,8 +55,8 @@ A share is from profiles before and after, so it is only an estimate of the gain
 | A campaign's first 64 runs have one race | No gain in the time to a bug: 1.00 on the tuning half, with two seeds. But there were 62 findings against 53, each shrunk in 4.0 s against 5.3 s, and 7 against 14 kept 20 steps or more |
 | The runs of a sweep's task share recoveries, by a hash of all bytes | On Kafka's first 100 runs, in tasks of two: 27,346 recoveries against 36,867, and 0.91 of the time |
 
-Recoveries were at first shared only within a task, because a recovery also depends on its start time. A prototype with one cache for all threads took 0.58 to 0.89,
-and [that cache now exists](cost-of-a-run.md#recoveries-of-a-sweep). The first crash of each run is recovered in the cluster too, which audits the shared result.
+Recoveries are shared only within a task, because a recovery also depends on its start time. A prototype with one cache for all threads took 0.58 to 0.89,
+but [such a cache hid bugs](cost-of-a-run.md#recoveries-of-a-sweep). The first crash of each run is recovered in the cluster too, which audits the shared result.
 Generated runs share nothing: their seeds, and so their bytes, differ.
 
 ## Rejected

@@ -2,12 +2,10 @@ package io.crashpoint.explorer;
 
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.disk.device.ReadSet;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.simulator.application.WorkloadObligation;
-import io.crashpoint.simulator.node.WorkloadTrace;
 import io.crashpoint.simulator.run.ExpectedReplica;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.RecoveredState;
@@ -16,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The recoveries of a sweep's earlier runs, by the content of their disks. Each task has its own,
@@ -37,23 +34,13 @@ public final class SharedRecoveries {
     }
   }
 
-  /**
-   * A recovery, which each crash judges by its own promises.
-   *
-   * @param outcome null if the recovery failed
-   * @param modificationTimes those that it read
-   */
-  public record Recovery(
-      @Nullable Outcome outcome, WorkloadTrace workload, ReadSet modificationTimes) {
+  /** A recovery, which each crash judges by its own promises. */
+  public interface Recovery {
     /** Returns empty if the recovery failed, or if it breaks {@code obligation}. */
-    public Optional<Outcome> findOutcome(WorkloadObligation obligation) {
-      return Optional.ofNullable(outcome)
-          .filter(unused -> workload.findProblem(obligation) == null);
-    }
+    Optional<Outcome> findOutcome(WorkloadObligation obligation);
   }
 
-  /** A disk, with the node and the settings that recover it. */
-  public record Key(
+  private record Key(
       LoadedTarget target,
       long seed,
       List<?> settingValues,
@@ -67,11 +54,14 @@ public final class SharedRecoveries {
   /** The thread of an abandoned run may still use it. */
   private final Map<Key, Recovery> recoveriesByKey = new ConcurrentHashMap<>();
 
-  /** Returns null if {@code image} is too large to share its recovery. */
-  public static @Nullable Key createKey(
-      NodeSetup setup, int node, FaultKind kind, DiskImage image) {
-    return isSmall(image)
-        ? new Key(
+  /** Returns an earlier recovery of an equal disk, or else calls {@code recoverer}. */
+  public Recovery findRecovery(
+      NodeSetup setup, int node, FaultKind kind, DiskImage image, Supplier<Recovery> recoverer) {
+    if (!isSmall(image)) {
+      return recoverer.get();
+    }
+    Key key =
+        new Key(
             setup.target(),
             setup.scenario().seed(),
             Settings.listSettings().stream().map(setup.scenario().settings()::getValue).toList(),
@@ -80,15 +70,7 @@ public final class SharedRecoveries {
             node,
             kind,
             image.isDamaged(),
-            image.hashContent())
-        : null;
-  }
-
-  /** Returns an earlier recovery with an equal {@code key}, or else calls {@code recoverer}. */
-  public Recovery findRecovery(@Nullable Key key, Supplier<Recovery> recoverer) {
-    if (key == null) {
-      return recoverer.get();
-    }
+            image.hashContent());
     Recovery recovery = recoveriesByKey.get(key);
     if (recovery == null) {
       recovery = recoverer.get();

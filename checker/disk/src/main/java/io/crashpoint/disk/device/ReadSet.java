@@ -14,12 +14,6 @@ public final class ReadSet {
     this.observations = observations;
   }
 
-  /** Returns only the modification times, which a hash of a disk's content omits. */
-  public ReadSet selectModificationTimes() {
-    return new ReadSet(
-        observations.stream().filter(Observation.ModificationTime.class::isInstance).toList());
-  }
-
   List<Observation> getObservations() {
     return observations;
   }

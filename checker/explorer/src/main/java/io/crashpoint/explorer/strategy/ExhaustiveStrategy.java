@@ -5,7 +5,6 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.RecoveryAnswer;
-import io.crashpoint.explorer.RecoveryCache;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.explorer.probe.ProbedCrash;
@@ -53,7 +52,6 @@ final class ExhaustiveStrategy implements SearchStrategy {
   private final List<Fault> faults;
   private final Scenario scenario;
   private final SharedRecoveries sharedRecoveries;
-  private final RecoveryCache cache;
   private final Consumer<ProbedCrash> probeListener;
 
   /** Whether another run has the disk of this one's first crash, and so its second crashes. */
@@ -88,10 +86,8 @@ final class ExhaustiveStrategy implements SearchStrategy {
       RunTask task,
       Scenario scenario,
       SharedRecoveries sharedRecoveries,
-      RecoveryCache cache,
       Consumer<ProbedCrash> probeListener) {
     this.sharedRecoveries = sharedRecoveries;
-    this.cache = cache;
     this.probeListener = probeListener;
     this.config = config;
     faults = task.schedule().faults();
@@ -307,7 +303,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
   /** Judges the crash by recovery alone, whose violation no run of this script can confirm. */
   private RecoveryAnswer recoverReplacedDisk(CapturedCrashPoint point, FaultEffect effect) {
     RecoveredState state =
-        new SecondCrashFilter(scenario, sharedRecoveries, cache).findRecoveredState(point, effect);
+        new SecondCrashFilter(scenario, sharedRecoveries).findRecoveredState(point, effect);
     if (state == null) {
       // A node with a damaged disk may refuse to start.
       return createProber().probeCrash(point, effect).findingId().isEmpty()
@@ -343,7 +339,7 @@ final class ExhaustiveStrategy implements SearchStrategy {
     if (firstFault == null || secondCrashes.isEmpty()) {
       return 0;
     }
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, sharedRecoveries, cache);
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, sharedRecoveries);
     filter.addFirstCrash(secondCrashes.get(0).point(), firstFault, firstRecoveredState);
     long firstRecoveryCount = filter.getRecoveryCount();
     secondCrashes.stream()

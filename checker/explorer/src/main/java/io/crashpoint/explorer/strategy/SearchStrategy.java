@@ -1,6 +1,5 @@
 package io.crashpoint.explorer.strategy;
 
-import io.crashpoint.explorer.RecoveryCache;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.probe.ProbedCrash;
@@ -35,14 +34,13 @@ public interface SearchStrategy {
       RunTask task,
       Scenario scenario,
       SearchState state,
-      RecoveryCache cache,
       Consumer<ProbedCrash> probeListener) {
     return switch (config.getStrategy()) {
       case RECOVERED_STATE ->
           new RecoveredStateStrategy(target, config, task, scenario, state, probeListener);
       case EXHAUSTIVE ->
           new ExhaustiveStrategy(
-              config, task, scenario, state.getSharedRecoveries(), cache, probeListener);
+              config, task, scenario, state.getSharedRecoveries(), probeListener);
       case RANDOM -> RANDOM;
     };
   }

@@ -4,7 +4,6 @@ import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
-import io.crashpoint.explorer.RecoveryCache;
 import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.explorer.SharedRecoveries.Outcome;
 import io.crashpoint.explorer.SharedRecoveries.Recovery;
@@ -15,7 +14,8 @@ import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.IsolatedNode;
-import io.crashpoint.simulator.run.NodeTime;
+import io.crashpoint.simulator.node.WorkloadTrace;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import java.util.HashMap;
@@ -36,7 +36,6 @@ final class SecondCrashFilter {
 
   private final Scenario scenario;
   private final SharedRecoveries sharedRecoveries;
-  private final RecoveryCache cache;
 
   private final Map<CrashKey.Disk, Recovery> outcomesByDisk = new HashMap<>();
 
@@ -46,8 +45,7 @@ final class SecondCrashFilter {
   private boolean isolationValid;
   private long recoveryCount;
 
-  SecondCrashFilter(Scenario scenario, SharedRecoveries sharedRecoveries, RecoveryCache cache) {
-    this.cache = cache;
+  SecondCrashFilter(Scenario scenario, SharedRecoveries sharedRecoveries) {
     this.sharedRecoveries = sharedRecoveries;
     this.scenario = scenario;
   }
@@ -115,45 +113,41 @@ final class SecondCrashFilter {
     return outcomesByDisk
         .computeIfAbsent(
             new CrashKey.Disk(effect.kind(), image.getFingerprint()),
-            disk -> findRecovery(point, effect, image))
+            disk ->
+                sharedRecoveries.findRecovery(
+                    point.nextSetup(),
+                    point.address().node(),
+                    effect.kind(),
+                    image,
+                    () -> recoverImage(point, effect, image)))
         .findOutcome(point.workload());
   }
 
-  /** Counts a recovery that is new to the task, since the cache depends on other tasks. */
-  private Recovery findRecovery(CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
-    SharedRecoveries.Key key =
-        SharedRecoveries.createKey(point.nextSetup(), point.address().node(), effect.kind(), image);
-    return sharedRecoveries.findRecovery(
-        key,
-        () -> {
-          recoveryCount++;
-          return cache.findRecovery(
-              key,
-              image,
-              scenario.steps(),
-              point.time().addDowntime(effect),
-              startTime -> recoverImage(point, image, startTime));
-        });
+  private static IsolatedNode.Recovery probeRecovery(
+      CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
+    NodeSetup setup = point.nextSetup();
+    return IsolatedNode.probeRecovery(
+        setup,
+        point.address().node(),
+        image,
+        point.roles(),
+        point.time().addDowntime(effect),
+        /* capturePoints= */ true);
   }
 
-  private static Recovery recoverImage(
-      CapturedCrashPoint point, DiskImage image, NodeTime startTime) {
-    IsolatedNode.Recovery recovery =
-        IsolatedNode.probeRecovery(
-            point.nextSetup(),
-            point.address().node(),
-            image,
-            point.roles(),
-            startTime,
-            /* capturePoints= */ true);
+  private Recovery recoverImage(CapturedCrashPoint point, FaultEffect effect, DiskImage image) {
+    recoveryCount++;
+    IsolatedNode.Recovery recovery = probeRecovery(point, effect, image);
     RecoveredState state = recovery.state();
-    Outcome outcome = null;
-    if (state != null) {
-      DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
-      outcome =
-          Outcome.create(
-              state, finalDisk.listFiles(), finalDisk.createImage(DiskModel.LINUX, Loss.NONE));
+    if (state == null) {
+      return obligation -> Optional.empty();
     }
-    return new Recovery(outcome, recovery.workload(), recovery.readSet().selectModificationTimes());
+    DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
+    Outcome outcome =
+        Outcome.create(
+            state, finalDisk.listFiles(), finalDisk.createImage(DiskModel.LINUX, Loss.NONE));
+    WorkloadTrace workload = recovery.workload();
+    return obligation ->
+        workload.findProblem(obligation) == null ? Optional.of(outcome) : Optional.empty();
   }
 }

@@ -9,7 +9,10 @@ import static io.crashpoint.explorer.TestTargets.syncPath;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
@@ -17,6 +20,7 @@ import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.simulator.Simulation;
@@ -27,6 +31,7 @@ import io.crashpoint.target.TargetNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +68,45 @@ class ProbeEnvironmentTest {
 
     assertThat(result.verdict()).as(result.message()).isEqualTo(Verdict.PASS);
     assertThat(result.crashPoints().recoveries()).isPositive();
+  }
+
+  /** Only a crash in a recovery leaves the lock file, and a start within 5 s of that fails. */
+  @Test
+  void sweepRecoversASecondCrashAfterItsOwnDowntime() {
+    LoadedTarget target =
+        CORRECT.withTarget(
+            new ForwardingTarget(CORRECT.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                Path directory = environment.getDataDirectory();
+                Path lock = directory.resolve("lock");
+                if (Files.exists(lock) && environment.getTimeMillis() < Long.parseLong(Files.readString(lock)) + 5_000) {
+                  throw new IOException("the lock has not expired");
+                }
+                if (Files.exists(directory.resolve("started"))) {
+                  Path temporary = directory.resolve("lock.tmp");
+                  syncPath(Files.writeString(temporary, Long.toString(environment.getTimeMillis())));
+                  Files.move(temporary, lock, StandardCopyOption.REPLACE_EXISTING);
+                  Files.delete(lock);
+                } else {
+                  Files.createFile(directory.resolve("started"));
+                }
+                syncPath(directory);
+                return super.startNode(environment);
+              }
+            });
+    RunExecutor executor =
+        createExecutor(
+            target, "sweep: {nodes: B, phase: follower, recovery: true}\nsteps: [{elect: A}]");
+
+    // The audit runs one random second crash, so a single first crash could pass by chance.
+    for (CorpusCandidate first : executeFirstRun(executor).corpusCandidates().subList(0, 3)) {
+      Schedule schedule = Schedule.createFresh(0, 1).withFault(first.fault(), null);
+      assertThat(executor.executeRun(new RunTask(1, schedule, 1), new SearchState()).corpusCandidates())
+          .as("the second crashes after %s", first.fault())
+          .map(second -> executor.getScenarioFactory().formatSeed(schedule.withFault(second.fault(), null)))
+          .anyMatch(seed -> replaySeed(executor, seed).verdict() == Verdict.VIOLATION);
+    }
   }
 
   @Test

@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
-import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.SimulatedDisk;
-import io.crashpoint.explorer.RecoveryCache;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.explorer.TestTargets;
@@ -29,19 +27,15 @@ import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.IsolatedNode;
-import io.crashpoint.simulator.node.WorkloadTrace;
 import io.crashpoint.simulator.recording.RunListener;
-import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.RunPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -73,7 +67,6 @@ class SecondCrashFilterTest {
                 1, Schedule.createFresh(0, 1).withFault(new Fault(FIRST_CRASH, KILL), null), 1),
             scenario,
             new SharedRecoveries(),
-            new RecoveryCache(),
             crash -> {});
     runScenario(
         point -> {
@@ -118,8 +111,7 @@ class SecondCrashFilterTest {
   @ValueSource(booleans = {true, false})
   void recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster(boolean agrees) {
     runScenario(point -> {});
-    SecondCrashFilter filter =
-        new SecondCrashFilter(scenario, new SharedRecoveries(), new RecoveryCache());
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
     filter.addFirstCrash(points.get(0), createFirstCrash(), agrees ? recoveredState : null);
 
     assertThat(filter.addSecondCrash(points.get(0), KILL)).isEqualTo(!agrees);
@@ -128,8 +120,7 @@ class SecondCrashFilterTest {
   @Test
   void equalViolatingStatesAfterTheRecoveryGetOneRunForEachCall() throws IOException {
     runScenario(point -> {});
-    SecondCrashFilter filter =
-        new SecondCrashFilter(scenario, new SharedRecoveries(), new RecoveryCache());
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
     filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
     int lastIndex = points.size() - 1;
 
@@ -141,8 +132,7 @@ class SecondCrashFilterTest {
   @Test
   void crashesOfOneDiskDifferIfTheWorkloadHasFlushedBetweenThem() {
     runScenario(point -> {});
-    SecondCrashFilter filter =
-        new SecondCrashFilter(scenario, new SharedRecoveries(), new RecoveryCache());
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
 
     assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isTrue();
     assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isFalse();
@@ -159,8 +149,7 @@ class SecondCrashFilterTest {
               .getScenarioFactory()
               .createScenario(Schedule.createFresh(0, 1));
       runScenario(target, workloadScenario, point -> {});
-      SecondCrashFilter filter =
-          new SecondCrashFilter(workloadScenario, new SharedRecoveries(), new RecoveryCache());
+      SecondCrashFilter filter = new SecondCrashFilter(workloadScenario, new SharedRecoveries());
       filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
 
       assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isFalse();
@@ -191,11 +180,10 @@ class SecondCrashFilterTest {
     SharedRecoveries shared = new SharedRecoveries();
     runScenario(point -> {});
     RecoveredState expected =
-        new SecondCrashFilter(scenario, shared, new RecoveryCache())
-            .findRecoveredState(replaceDisk(0, "first"), KILL);
+        new SecondCrashFilter(scenario, shared).findRecoveredState(replaceDisk(0, "first"), KILL);
     points.clear();
     runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, shared, new RecoveryCache());
+    SecondCrashFilter filter = new SecondCrashFilter(scenario, shared);
 
     assertThat(filter.findRecoveredState(replaceDisk(0, "first"), KILL))
         .isNotNull()
@@ -203,52 +191,6 @@ class SecondCrashFilterTest {
     assertThat(filter.getRecoveryCount()).isZero();
     filter.findRecoveredState(replaceDisk(0, "second"), KILL);
     assertThat(filter.getRecoveryCount()).isOne();
-  }
-
-  @Test
-  void laterTaskReusesARecoveryAndCountsItAsItsOwn() throws IOException {
-    RecoveryCache cache = new RecoveryCache();
-    runScenario(point -> {});
-    RecoveredState first =
-        new SecondCrashFilter(scenario, new SharedRecoveries(), cache)
-            .findRecoveredState(replaceDisk(0, "first"), KILL);
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries(), cache);
-
-    assertThat(filter.findRecoveredState(replaceDisk(1, "first"), KILL))
-        .isNotNull()
-        .isSameAs(first);
-    assertThat(filter.getRecoveryCount()).isOne();
-    assertThat(filter.findRecoveredState(replaceDisk(1, "second"), KILL)).isNotSameAs(first);
-  }
-
-  @Test
-  void cachedRecoveryDependsOnTheModificationTimesThatItRead() throws IOException {
-    runScenario(point -> {});
-    RecoveryCache cache = new RecoveryCache();
-    CapturedCrashPoint point = points.get(0);
-    List<Long> startTimes = new ArrayList<>();
-    for (long modifiedMillis : List.of(1L, 1L, 2L)) {
-      SimulatedDisk writer = new SimulatedDisk(DiskImage.EMPTY, call -> null);
-      Files.setLastModifiedTime(
-          Files.createFile(writer.getRoot().resolve("log")), FileTime.fromMillis(modifiedMillis));
-      DiskImage image = writer.captureState().createImage(DiskModel.PROCESS, Loss.ALL);
-      SimulatedDisk reader = new SimulatedDisk(image, call -> null);
-      Files.getLastModifiedTime(reader.getRoot().resolve("log"));
-      cache.findRecovery(
-          SharedRecoveries.createKey(point.nextSetup(), 1, KILL.kind(), image),
-          image,
-          scenario.steps(),
-          new NodeTime(2, modifiedMillis, 0),
-          startTime -> {
-            startTimes.add(startTime.virtualMicros());
-            return new SharedRecoveries.Recovery(
-                null,
-                new WorkloadTrace(CORRECT, scenario, Map.of()),
-                reader.getReadSet().selectModificationTimes());
-          });
-    }
-
-    assertThat(startTimes).containsExactly(60_000_000L, 60_000_000L);
   }
 
   /** Returns a point with the first point's disk, plus the empty file {@code fileName}. */
