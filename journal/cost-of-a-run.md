@@ -22,6 +22,7 @@ The median was not the problem. Two of 204 runs of Ratis took 34 s and 13 s, a f
 | Count the handoffs since a timeout, a message or an event, and pass the count on with each wake-up | Chosen: `HandoffChain`. Only the loop's threads wait. It replaces the node's delay |
 
 A finite chain is slowed too, so a stall that follows is confirmed at processor speed, as for [any long loop](long-loops.md).
+A failure that [follows a timeout](bugs/slowed-handoffs-expire-a-timeout.md) is inconclusive.
 
 **In callees.** In the second, `StateMachineUpdater.run` looked like a computation and got 40 million units. A unit counts only the loop's own
 body, whose callees had dozens of preemption points. Such a loop now also loses its processor after 2 million points.
@@ -35,7 +36,7 @@ messages. It records no event and reads the clock for each, so it was taken for 
 |---|---|
 | It takes an element from a queue | A task that submits itself again would never be suspended |
 | It wakes another thread | So does a loop that spins and notifies |
-| Its node has read bytes from a socket since it last blocked | Chosen. The credit is finite, and grows with the backlog |
+| Its node has read bytes from a socket since it last blocked | Chosen. The credit grows with the backlog, up to 40 million units. Without that limit, a transfer of 20 MiB let a spinning thread take 12 CPU seconds |
 
 With only that change, one of the three runs passed in 48 CPU seconds of a cold process. The other two were not repeated.
 
@@ -63,9 +64,9 @@ A window of 16 reads instead of 4 lets the server batch them: 75,000 events inst
 
 ## Recoveries of a sweep
 
-Only the runs of one task had shared recoveries, because a recovery depends on its start time. It now starts at the next full minute, which is
-a longer downtime. It is then a function of its disk's content and of the modification times that it reads, and one cache serves all threads.
-Half of Kafka's recoveries read such a time. Each task still counts what is new to it, so no figure depends on the cache.
+Only the runs of one task had shared recoveries, because a recovery depends on its start time. In eb90c3f0 it started at the next full minute, which is
+a longer downtime. It was then taken for a function of its disk's content and of the modification times that it reads, and one cache served all threads.
+Half of Kafka's recoveries read such a time.
 
 | `examples/retained-voter.yaml`, with the cache against without it; one pair each | Ratis | SOFAJRaft | Kafka |
 |---|---|---|---|
@@ -75,7 +76,11 @@ Half of Kafka's recoveries read such a time. Each task still counts what is new 
 
 The results of all runs had equal digests.
 
-Generated runs still share nothing: each has other bytes.
+**The cache was removed**, because a sweep [skipped crashes that fail only after a short downtime](bugs/sweep-recovers-a-minute-late.md).
+A key with the exact start time was not measured. It would still depend on the order of tasks: the hash of the bulk data that a recovery writes
+comes from the history of the disk that was recovered first. Each task shares recoveries as before.
+
+Generated runs share nothing: each has other bytes.
 
 ## Rejected
 

@@ -33,6 +33,11 @@ public final class HandoffChain {
     return isDelayDue;
   }
 
+  /** Returns whether the chain has taken much longer than on a processor. */
+  public boolean isSlow() {
+    return delayedMicros > SlowLoops.SLOW_LOOP_MICROS;
+  }
+
   /** Returns the microseconds for which the thread must wait if {@link #isDelayDue} holds. */
   public long takeDelay(SlowLoops loops) {
     isDelayDue = false;
@@ -41,7 +46,7 @@ public final class HandoffChain {
     }
     long delayMicros = Math.min(SlowLoops.MAX_DELAY_MICROS, MIN_DELAY_MICROS + delayedMicros / 4);
     delayedMicros += delayMicros;
-    if (delayedMicros > SlowLoops.SLOW_LOOP_MICROS) {
+    if (isSlow()) {
       loops.countSlowSlice();
     }
     return delayMicros;

@@ -20,7 +20,7 @@ public final class SlowLoops {
   private long remainingBudget;
   private @Nullable String repeatingLoop;
   private @Nullable String undecidedLoop;
-  private boolean taskUndecided;
+  private @Nullable String endReason;
 
   /** Counts a suspension of a loop that has already taken much longer than on a processor. */
   public void countSlowSlice() {
@@ -67,11 +67,19 @@ public final class SlowLoops {
   /** Records the {@code trial} of a task that cannot be suspended, so that the run must end. */
   public void recordUndecidedTask(LoopTrial trial) {
     undecidedLoop = trial.getLoopName();
-    taskUndecided = true;
+    endReason = describeUndecidedLoop();
   }
 
-  public boolean isTaskUndecided() {
-    return taskUndecided;
+  /** Records a failure of {@code threadName} that a slow {@link HandoffChain} may have caused. */
+  public void recordUndecidedFailure(String threadName, String failure) {
+    endReason =
+        "thread %s failed after a timeout, while threads that kept waking each other were slowed down as a busy loop: %s"
+            .formatted(threadName, failure);
+  }
+
+  /** Returns why a loop has ended the run without a verdict, or null. */
+  public @Nullable String getEndReason() {
+    return endReason;
   }
 
   /** Returns the last loop of a thread that has repeated its state, or null. */

@@ -131,10 +131,11 @@ final class LoopMeter {
 
   /**
    * A worker that takes requests from a queue looks like a loop that polls, and may record no
-   * event. If it were slowed below their rate, it would never block again.
+   * event. If it were slowed below their rate, it would never block again. The limit keeps a large transfer from paying for a thread that spins.
    */
   private boolean mayBeHandlingInput() {
-    return totalCost < (scheduler.inputByteCount - startInputByteCount) * COST_PER_INPUT_BYTE;
+    long credit = (scheduler.inputByteCount - startInputByteCount) * COST_PER_INPUT_BYTE;
+    return totalCost < Math.min(credit, MAX_DOUBTFUL_COST);
   }
 
   /**

@@ -49,6 +49,7 @@ public final class ThreadScheduler implements NodeProcess {
   private @Nullable ScheduledThread current;
   private @Nullable PreemptionPolicy preemptionPolicy;
   long inputByteCount;
+  long slowChainEndMicros = -1;
   private int threadCount;
   private int sliceCount;
   private long pauseEndMicros;
@@ -366,6 +367,9 @@ public final class ThreadScheduler implements NodeProcess {
       if (next.handoffs.isDelayDue()) {
         delayMicros =
             Math.max(delayMicros, next.handoffs.takeDelay(sandbox.getRunState().getSlowLoops()));
+        if (next.handoffs.isSlow()) {
+          slowChainEndMicros = Math.max(slowChainEndMicros, host.getNowMicros() + delayMicros);
+        }
       }
       if (delayMicros > 0 && !next.stackRequested) {
         next.startWait(WaitKind.DELAY, delayMicros);

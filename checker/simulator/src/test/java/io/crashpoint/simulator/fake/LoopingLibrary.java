@@ -274,6 +274,77 @@ public final class LoopingLibrary {
     }
   }
 
+  /** A real processor makes these 20,000 handoffs in well under a second. */
+  public static void awaitHandoffsWithTimeout(Path directory) throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    startWorker(new AtomicLong(20_000), finished);
+    if (!finished.await(5, TimeUnit.SECONDS)) {
+      throw new IllegalStateException("the workers timed out");
+    }
+  }
+
+  /** Its timeout expires after the workers have ended. */
+  public static void timeOutAfterHandoffs(Path directory) throws InterruptedException {
+    startWorker(new AtomicLong(10_000), new CountDownLatch(1));
+    if (!new CountDownLatch(1).await(5, TimeUnit.SECONDS)) {
+      throw new IllegalStateException("the latch timed out");
+    }
+  }
+
+  /** Fails beside workers that keep restarting, but without a timeout. */
+  public static void failDuringHandoffs(Path directory) {
+    AtomicLong remainingCount = new AtomicLong(20_000);
+    startWorker(remainingCount, new CountDownLatch(1));
+    while (remainingCount.get() > 8_000) {}
+    throw new IllegalStateException("the state is invalid");
+  }
+
+  /** A real processor finishes this loop in well under a second. */
+  public static void awaitLoopWithTimeout(Path directory) throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    new Thread(
+            () -> {
+              advanceInSynchronizingCallee(directory);
+              finished.countDown();
+            })
+        .start();
+    if (!finished.await(5, TimeUnit.SECONDS)) {
+      throw new IllegalStateException("the loop timed out");
+    }
+  }
+
+  public static void awaitEndlessWorkers(Path directory) throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    startWorker(new AtomicLong(Long.MAX_VALUE), finished);
+    finished.await();
+  }
+
+  /** Fails if a transfer of 20 MiB gives a processor to a thread that only waits. */
+  public static void spinWhileReceiving(Path directory) throws Exception {
+    long[] pollCount = new long[1];
+    new Thread(
+            () -> {
+              while (!ready) {
+                System.nanoTime();
+                pollCount[0]++;
+              }
+            })
+        .start();
+    try (ServerSocket server = new ServerSocket(7000);
+        Socket client = new Socket(InetAddress.getLoopbackAddress(), 7000);
+        Socket accepted = server.accept()) {
+      for (int count = 0; count < 640; count++) {
+        client.getOutputStream().write(new byte[32_768]);
+        accepted.getInputStream().readNBytes(32_768);
+      }
+    }
+    LockSupport.parkNanos(1_000_000_000);
+    ready = true;
+    if (pollCount[0] > 1_000_000) {
+      throw new IllegalStateException("excessive poll count");
+    }
+  }
+
   /** Each worker starts its successor. */
   private static void startWorker(AtomicLong remainingCount, CountDownLatch finished) {
     if (remainingCount.decrementAndGet() > 0) {

@@ -106,6 +106,40 @@ class LongLoopTest {
   }
 
   @Test
+  void largeTransferGivesASpinningThreadNoProcessor() {
+    RunOutcome outcome = runProgram("simulated\nsockets=simulated", "spinWhileReceiving", "");
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.PASS);
+  }
+
+  @Test
+  void timeoutDuringSlowedHandoffsIsInconclusive() {
+    RunOutcome outcome = runProgram("simulated", "awaitHandoffsWithTimeout", "");
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("slowed down", "the workers timed out");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "timeOutAfterHandoffs, NODE_FAILED",
+    "failDuringHandoffs, NODE_FAILED",
+    "awaitEndlessWorkers, NO_PROGRESS"
+  })
+  void failureThatSlowedHandoffsCannotExplainIsAViolation(String program, Rule expectedRule) {
+    assertThat(runProgram("simulated", program, "").violation().rule()).isEqualTo(expectedRule);
+  }
+
+  /** The correct verdict is a pass: journal/bugs/slowed-loop-expires-a-timeout.md. */
+  @Test
+  void timeoutDuringASlowedLoopIsAViolationBecauseOfOpenBug() {
+    RunOutcome outcome = runProgram("simulated", "awaitLoopWithTimeout", "");
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(outcome.violation().message()).contains("the loop timed out");
+  }
+
+  @Test
   void scriptedStepOutlastsALoopThatEnds() {
     RunOutcome outcome =
         runScript("simulated", "advanceInSynchronizingCallee", "steps: [{write: 5}]");
