@@ -115,11 +115,14 @@ class ConnectionResetsTest {
         .noneMatch(step -> step instanceof Step.WaitFor wait && wait.event() == Trigger.CHUNK)
         .noneMatch(
             step -> step instanceof Step.Crash crash && crash.phase() == PhaseFilter.INSTALL);
+    // A reset that follows an isolation belongs to that.
     assertThat(IntStream.range(2, steps.size() - 1))
-        .anyMatch(
+        .filteredOn(index -> steps.get(index).equals(new Step.ResetConnections(Nodes.LEADER, 0)))
+        .filteredOn(index -> !(steps.get(index - 1) instanceof Step.Isolate))
+        .isNotEmpty()
+        .allMatch(
             index ->
-                steps.get(index).equals(new Step.ResetConnections(Nodes.LEADER, 0))
-                    && steps.get(index - 2) instanceof Step.Burst
+                steps.get(index - 2) instanceof Step.Burst
                     && steps.get(index + 1) instanceof Step.Burst);
   }
 
