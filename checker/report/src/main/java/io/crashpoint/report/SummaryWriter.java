@@ -93,6 +93,7 @@ public final class SummaryWriter {
         .put("full_size", totals.getFullSizeCount())
         .put("guided", totals.getGuidedCount())
         .put("masked", totals.getMaskedCount())
+        .put("steered", totals.getSteeredCount())
         .put("passed", totals.getRunCount(Verdict.PASS))
         .put("violated", totals.getRunCount(Verdict.VIOLATION))
         .put("inconclusive", totals.getRunCount(Verdict.INCONCLUSIVE))

@@ -71,6 +71,7 @@ public final class CampaignTotals {
   private long fullSizeCount;
   private long guidedCount;
   private long maskedCount;
+  private long steeredCount;
   private long eventCount;
 
   private long productiveRunCount;
@@ -124,6 +125,7 @@ public final class CampaignTotals {
     fullSizeCount += task.fullSizeCount;
     guidedCount += task.guidedCount;
     maskedCount += task.maskedCount;
+    steeredCount += task.steeredCount;
     eventCount += task.eventCount;
     productiveRunCount += task.productiveRunCount;
     runCpuNanos += task.runCpuNanos;
@@ -335,6 +337,15 @@ public final class CampaignTotals {
 
   public long getMaskedCount() {
     return maskedCount;
+  }
+
+  void countSteeredRun() {
+    steeredCount++;
+  }
+
+  /** Returns the runs whose seed was drawn again, to avoid a frequent finding without a mask. */
+  public long getSteeredCount() {
+    return steeredCount;
   }
 
   public long getGuidedCount() {

@@ -105,6 +105,7 @@ class TraitAvoidanceTest {
 
     assertThat(totals.getCompletedCount()).isEqualTo(100);
     assertThat(totals.getRunCount(Verdict.VIOLATION)).isBetween(10L, 50L);
+    assertThat(totals.getSteeredCount()).isBetween(10L, 80L);
   }
 
   @Test

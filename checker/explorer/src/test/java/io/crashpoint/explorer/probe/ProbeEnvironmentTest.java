@@ -80,12 +80,15 @@ class ProbeEnvironmentTest {
               public TargetNode startNode(NodeEnvironment environment) throws IOException {
                 Path directory = environment.getDataDirectory();
                 Path lock = directory.resolve("lock");
-                if (Files.exists(lock) && environment.getTimeMillis() < Long.parseLong(Files.readString(lock)) + 5_000) {
+                if (Files.exists(lock)
+                    && environment.getTimeMillis()
+                        < Long.parseLong(Files.readString(lock)) + 5_000) {
                   throw new IOException("the lock has not expired");
                 }
                 if (Files.exists(directory.resolve("started"))) {
                   Path temporary = directory.resolve("lock.tmp");
-                  syncPath(Files.writeString(temporary, Long.toString(environment.getTimeMillis())));
+                  syncPath(
+                      Files.writeString(temporary, Long.toString(environment.getTimeMillis())));
                   Files.move(temporary, lock, StandardCopyOption.REPLACE_EXISTING);
                   Files.delete(lock);
                 } else {
@@ -102,9 +105,16 @@ class ProbeEnvironmentTest {
     // The audit runs one random second crash, so a single first crash could pass by chance.
     for (CorpusCandidate first : executeFirstRun(executor).corpusCandidates().subList(0, 3)) {
       Schedule schedule = Schedule.createFresh(0, 1).withFault(first.fault(), null);
-      assertThat(executor.executeRun(new RunTask(1, schedule, 1), new SearchState()).corpusCandidates())
+      assertThat(
+              executor
+                  .executeRun(new RunTask(1, schedule, 1), new SearchState())
+                  .corpusCandidates())
           .as("the second crashes after %s", first.fault())
-          .map(second -> executor.getScenarioFactory().formatSeed(schedule.withFault(second.fault(), null)))
+          .map(
+              second ->
+                  executor
+                      .getScenarioFactory()
+                      .formatSeed(schedule.withFault(second.fault(), null)))
           .anyMatch(seed -> replaySeed(executor, seed).verdict() == Verdict.VIOLATION);
     }
   }

@@ -77,6 +77,9 @@ public final class TerminalReport {
             + (totals.getMaskedCount() == 0
                 ? ""
                 : ", " + Formats.formatNumber(totals.getMaskedCount()) + " masked")
+            + (totals.getSteeredCount() == 0
+                ? ""
+                : ", " + Formats.formatNumber(totals.getSteeredCount()) + " steered")
             + "): "
             + Formats.formatNumber(totals.getRunCount(Verdict.PASS))
             + " passed, "

@@ -131,7 +131,8 @@ final class LoopMeter {
 
   /**
    * A worker that takes requests from a queue looks like a loop that polls, and may record no
-   * event. If it were slowed below their rate, it would never block again. The limit keeps a large transfer from paying for a thread that spins.
+   * event. If it were slowed below their rate, it would never block again. The limit keeps a large
+   * transfer from paying for a thread that spins.
    */
   private boolean mayBeHandlingInput() {
     long credit = (scheduler.inputByteCount - startInputByteCount) * COST_PER_INPUT_BYTE;

@@ -4,8 +4,8 @@ import io.crashpoint.sandbox.loops.LoopTrial;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ScheduledThread;
+import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
@@ -171,7 +171,11 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     ThreadScheduler threads = incarnation.getScheduler().getThreads();
     ScheduledThread thread = threads == null ? null : threads.findCurrentThread();
     if (thread != null && thread.hasDoubtfulTimeout()) {
-      context.sandbox().getRunState().getSlowLoops().recordUndecidedFailure(thread.getName(), cause.reason());
+      context
+          .sandbox()
+          .getRunState()
+          .getSlowLoops()
+          .recordUndecidedFailure(thread.getName(), cause.reason());
       haltRun();
     } else {
       host.handleFailure(kind, cause);
