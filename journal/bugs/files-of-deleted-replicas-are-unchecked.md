@@ -16,3 +16,4 @@ The checker could not tell which replica a file belongs to.
 
 `Target.getReplicaFiles` tells it. Limits apply to each replica, and an idle host must delete the files of replicas that it does not have.
 For a target without that declaration, the report lists both checks as off.
+The first version reported the foreign file that the checker itself adds. The correct designs showed that in their first runs (`SeveralGroupsIT.foreignFilesAreNoLeakOfTheHost`).

@@ -134,6 +134,13 @@ class SeveralGroupsIT {
   }
 
   @Test
+  void foreignFilesAreNoLeakOfTheHost() {
+    WorkloadExample.assertPass(
+        ScriptRuns.runScript(
+            "cluster: {groups: 2}, disk: {foreign_files: true}, steps: [{write: 1}, {crash: all}, {delete_group: 1}]"));
+  }
+
+  @Test
   void nodeWithALostDiskRejoinsEveryGroup() {
     WorkloadExample.assertPass(
         ScriptRuns.runScript(

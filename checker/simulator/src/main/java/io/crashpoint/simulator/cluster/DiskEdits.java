@@ -15,12 +15,19 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** What other programs, or an operator, do to the disk of a node that is down. */
-final class DiskEdits {
+public final class DiskEdits {
+  private static final String FOREIGN_FILE_NAME = ".DS_Store";
+
   private interface Edit {
     void editTree(List<Path> paths) throws IOException;
   }
 
   private DiskEdits() {}
+
+  /** Returns whether {@code path} names a regular file of {@link #addForeignFiles}. */
+  public static boolean isForeignFile(String path) {
+    return ("/" + path).endsWith("/" + FOREIGN_FILE_NAME);
+  }
 
   static DiskImage addForeignFiles(DiskImage image) {
     return editImage(
@@ -28,7 +35,7 @@ final class DiskEdits {
         paths -> {
           for (Path directory : paths.stream().filter(Files::isDirectory).toList()) {
             Files.createDirectory(directory.resolve("lost+found"));
-            Files.createFile(directory.resolve(".DS_Store"));
+            Files.createFile(directory.resolve(FOREIGN_FILE_NAME));
             syncDirectory(directory);
           }
         });

@@ -10,6 +10,7 @@ import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.cluster.DiskEdits;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
@@ -151,6 +152,7 @@ final class CleanupCheck {
         path -> {
           int owner = files.getOwner(path);
           return owner != ReplicaFiles.HOST
+              && !DiskEdits.isForeignFile(path)
               && !WorkloadDriver.isWorkloadPath(path)
               && node.isReplicaAbsent(owner);
         };

@@ -335,7 +335,10 @@ public final class Attributor {
     Checkpoint first = checkpoints.get(start);
     NodeAction action = first.action();
     Symptom firstSymptom = trials.findSymptom(first, CrashTrials.KILL, List.of());
-    if (start == 0 || action == null || firstSymptom == null || isOpenedByRequest(start)) {
+    if (start == 0
+        || action == null
+        || firstSymptom == null
+        || isOpenedByRequest(start, firstSymptom)) {
       return List.of(CauseBuilder.createProtocolCause(history.getContext(), symptom, masks));
     }
     if (masks.isEmpty()) {
@@ -364,8 +367,8 @@ public final class Attributor {
    * start}. It has no checkpoint, and the next action is unrelated. After an I/O error, the error
    * names the cause.
    */
-  private boolean isOpenedByRequest(int start) {
-    Rule rule = symptom.violation().rule();
+  private boolean isOpenedByRequest(int start, Symptom firstSymptom) {
+    Rule rule = firstSymptom.violation().rule();
     Checkpoint first = checkpoints.get(start);
     return (rule == Rule.GROUP_LOST || rule == Rule.GROUP_RETURNED)
         && first.ioError() == null
