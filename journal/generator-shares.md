@@ -42,7 +42,7 @@ A split run repeats a passing run up to a rare state, disturbs that node, and go
 |---|---|
 | A prototype on 0.4.0: at the exact event, by rare combinations of node predicates, 60% of the runs | 0.70 (0.49 to 1.05) for the whole campaign on ten hard mutants; 1.8 on nine that its author had read |
 | The same by rare branches of the library | 151 detections against 320 |
-| Commit SPLIT: after the step with a new event sequence, eight runs each | 39 detections against 236, in 250 s each, on 25 hard and deep mutants. Their geometric mean is 0.30 |
+| Commit 75d84e1e: after the step with a new event sequence, eight runs each | 39 detections against 236, in 250 s each, on 25 hard and deep mutants. Their geometric mean is 0.30 |
 
 A split costs as much as a fresh run, because it repeats its prefix. The prototype reached 26% more node states, and no more bugs. No campaign lasted over minutes.
 
