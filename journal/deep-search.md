@@ -77,3 +77,35 @@ So the new generators neither gain nor lose there. On Ratis only histories showe
 ## Bugs that upstream has fixed
 
 Each fix was read, and the kind of situation that it needs became a part of races. [The bug's record](bugs/upstream-bugs-are-missed.md) has the results.
+
+## The blind score
+
+Both goals were missed. Commit 11395ac9 was scored once, with all nine campaigns at the same time on four busy cores and JDK 25:
+
+    benchmarks/deep-bugs/run OLD .:random . --half scored --seeds 4501 4502 4503 --cap 450 --jobs 9
+
+| Mutant: detections, CPU seconds | 0.4.0 | `random` | Default |
+|---|---|---|---|
+| `acknowledged-index-stops-at-earlier-truncation` | 0, 900 | 0, 900 | 3, 99 |
+| `configuration-comparison-omits-outgoing-voters` | 3, 133 | 3, 209 | 0, 900 |
+| `follower-starts-matched-at-truncation-point` | 1, 679 | 0, 900 | 3, 52 |
+| `late-chunk-completes-transfer` | 0, 900 | 0, 900 | 0, 900 |
+| `merged-truncations-keep-higher-index` | 2, 404 | 0, 900 | 1, 546 |
+| `queued-read-runs-after-skipped-batches` | 0, 900 | 0, 900 | 0, 900 |
+| `recovery-accepts-log-of-higher-term` | 0, 900 | 0, 900 | 0, 900 |
+| `restored-entry-counted-as-durable` | 0, 900 | 1, 484 | 3, 51 |
+| All, of 24 | 6, 619 | 4, 694 | 10, 314 |
+
+That is 0.51 of 0.4.0's time against a goal of 0.33, and 0.45 of `random`'s against 0.2. A campaign made only 13,500 to 17,200 runs, so the cap is low for these bugs,
+and the three that nobody found pull both ratios towards 1.
+
+One mutant that 0.4.0 found with every seed was not found. The older generators get about half of their former share, and the three frequent mutants
+of the same jar may have caused masks. Neither guess was tested, since that would have meant reading the scored half.
+
+## Shallow bugs and false alarms
+
+On the 24 mutants of the fourth set of public reports, with two seeds and a cap of 30 s, a confirmed finding took 15.5 CPU seconds against 13.0 for release 0.3.0,
+and the search alone 7.1 against 6.2. So the goal of no loss was missed. Mutants that the first few runs find took 7 to 8 s against 5, which no generator causes.
+
+The good library passed 50,294 runs of histories, repeated races and races, and a default campaign of 16,699.
+The legal variants had one alarm, which was [a bug of that variant](bugs/legal-variant-reads-replaced-segment.md).

@@ -2,11 +2,11 @@
 
 - State: fixed
 - Found by: the generator of [divergent histories](../deep-search.md), in a campaign on `mutants/legal`
-- Test: none of its own; `mutants/verify` runs a campaign on each legal variant. The violating scenario was replayed on the fixed variant, and passed
+- Test: none of its own; `mutants/verify` runs a campaign on each legal variant. The violating runs pass on the fixed variant
 
 ## Symptom
 
-`legal/log-gap-covered-by-snapshot` broke `log-mismatch` in one run. The checker was right, and the bundled library passes that scenario.
+`legal/log-gap-covered-by-snapshot` broke `log-mismatch` in three runs. The checker was right, and the bundled library passes the first of them.
 
 ## Cause
 
