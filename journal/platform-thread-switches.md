@@ -31,7 +31,11 @@ kernel chooses a core for one wake-up, and the other threads follow. The simulat
 processes that it starts inherit its affinity. The waker must set the affinity, so `Carrier` replaces the JDK's cached pool.
 
 Java 17 has no affinity call. The incubating foreign-function API needs a JVM option, which a JUnit user would have to add, so the calls go through JNA.
-A target with `threads=executors` switches rarely, and does not load JNA.
+A target with `threads=executors` switches rarely, so it loads JNA only after three seconds, and only with several processors.
+
+At first it never did. But on 32 cores, the default campaign of `raft` spent 11% to 21% of its CPU time in the kernel on JDK 17, against 2% on JDK 25.
+Four fifths of that were futex calls that pass the turn. The heap was the wrong guess: 8 collector threads, a young generation of 1 GiB and no huge pages changed nothing.
+With binding from the start, 6,000 runs took 23.5, 22.9 and 23.5 s in the kernel, against 33.9, 33.4 and 32.3, and 0.91 of the CPU time.
 
 ## The futex table
 

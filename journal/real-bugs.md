@@ -76,11 +76,42 @@ Generated runs share nothing: their seeds, and so their bytes, differ.
 | Caching the trials of an I/O error between runs | Not built. They take 3% to 5%, and a signature would depend on earlier runs |
 | Avoiding the settings that all runs of a frequent bug share | Not built. On Kafka it would apply to K20 and K23, which end 13% of the runs, at about half their cost |
 
+## The second round
+
+Those changes gave 0.93 on the scored half. [Triage in two stages](staged-triage.md) and [steering](known-bugs.md) followed.
+These variants ran side by side on a quiet machine, on the tuning half. Differences of 5% are noise.
+
+| Variant, with 7 seeds and a cap of 150 s | Time to a bug | Decision |
+|---|---|---|
+| No short runs at the start | 1.13 | The 64 short runs stay |
+| 256 short runs | 0.96 | Not taken: the leak S9 fell from 4 detections to 1 |
+| Masks after one run | 0.94 | Taken |
+| Further probes after a run's first violation | 1.00 | |
+| 12 probes, not 24 | 0.98 | |
+
+The compilers still take 45 s of a campaign's first 120. On Ratis, C2 compiled 5,698 methods 6,293 times, so deoptimization is no cause, and no method took 1%.
+With 5 seeds and a cap of 100 s, a C2 with less inlining and fewer loop optimizations gave 0.95, four times its thresholds 0.97, and both 0.98. None was taken.
+
 ## Result
 
-The goal was missed. Against 734ee00f, with seeds 101 to 103 and a cap of 240 s, the scored half took 0.93 of the CPU time, with 43 of 66 detections against 42.
-The tuning half took 0.83. R16, R24, K16 and K22 were not found by the new build; R12, S14 and S32 were new.
-With `--fail-fast`, the ratios were 0.28 on Ratis, 2.0 on SOFAJRaft and 0.56 on Kafka.
+The goal was missed. Commit f5189b2b and 734ee00f ran side by side on a quiet machine with JDK 25.
 
-A campaign's first 64 runs, which have one race, have no I/O errors. That may be why S8 took 5.6 times as long. The guess comes from the scored half, so
-those runs stay until the tuning half has decided it.
+`benchmarks/real-bugs/run OLD NEW --targets ratis sofajraft kafka --seeds 201 ... 208 --cap 240 --half scored`
+
+| Measure | 0.4.0 | New | Ratio |
+|---|---|---|---|
+| CPU seconds to a scored bug that either found | 197 | 147 | **0.75**; 0.77 on Ratis, 0.83 on SOFAJRaft, 0.66 on Kafka |
+| Detections of 200 | 95 | 126 | |
+| The tuning half | 174 | 112 | 0.64 |
+| CPU seconds of a whole campaign | 250 | 254 | 1.02 |
+| Its runs | 163 | 322 | 1.97 |
+| Its findings | 14.9 | 20.6 | 1.38 |
+| Findings with at most 15 steps | 79% | 62% | |
+
+The new build never found S6, S14 and S16, which 0.4.0 found with 4, 1 and 1 of 8 seeds. Only the new build found R10, R26, S20 and S32.
+S8 takes 2.2 times as long. Seed 205 on Ratis is left out, because one of its two campaigns had not ended when the measurement did.
+
+With `--fail-fast` and the seeds 201 to 205, the ratios were 0.74 on Ratis, 1.88 on SOFAJRaft and 1.06 on Kafka. The goal was 0.5.
+
+The deciding case became slower. It ran once, on 16 cores for at most 170 s. On SOFAJRaft it made 51,314 runs in 1,575 CPU seconds, against 8,244 in 388,
+and showed one more rule broken. On Kafka only 0.4.0 ended, and on Ratis neither build did. The cause of the further runs was not examined.

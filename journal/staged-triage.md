@@ -15,7 +15,8 @@ These are 30 findings of the three large libraries, in a warm JVM. A cold one ta
 | 0 | 62.7 | 0 | 0.08 |
 | 0.5 | 16.3 | 11 | 0.24 |
 | 1 | 11.2 | 15 | 0.42 |
-| **2, the brief stage** | 8.2 | 19 | 0.71 |
+| 2 | 8.2 | 19 | 0.71 |
+| **3, the brief stage** | 6.4 | 22 | 0.93 |
 | 4 | 6.0 | 24 | 1.05 |
 | **20, the full stage** | 4.2 | 30 | 1.62 |
 
@@ -30,6 +31,10 @@ These are 30 findings of the three large libraries, in a warm JVM. A cold one ta
 
 The search earns refinements by its events, not by its CPU time, so that a run count still determines the results. For the same reason such a
 campaign refines only at its end: how many summaries one merge takes depends on the timing.
+
+The first version had a brief budget of 2, and one rate of refinement. After 250 runs on Ratis, only 14 of 42 findings had at most 15 steps and 5 preemptions.
+Long findings now go first, and a campaign with a run count refines 15 times as many, since no run waits for them.
+The same command then refined 30 of 51 findings, and 34 had at most 15 steps.
 
 A small library keeps one stage. Its instrumented copy loads in a fraction of a second.
 
@@ -55,5 +60,6 @@ Seven findings of Ratis took 12.1 s in one child JVM. The first took 3.8 s, and 
 | **An idle JVM lasts three minutes, not 20 s** | On one core, most findings had started a JVM of their own. It now returns a large heap after each replay |
 | **No bytecode verification**, which the shrinking JVM has done | 9.4 s |
 | **Replays run on a `SandboxThread`** | The lookup of the sandbox had 11% of the profile, since C1 calls native code for each `ThreadLocal` |
+| **A JVM for each four cores**, not two in all | With 32 threads and two JVMs, a campaign on Ratis ended 28 s after its limit of 20 s. Not measured again |
 | Earlier or later compilation | 9.6 s against 9.4 |
 | One class loader for all replays | 5.6 s. Rejected again: a finding that depends on a dependency's first use could be confirmed |

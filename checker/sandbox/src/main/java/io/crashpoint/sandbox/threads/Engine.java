@@ -10,7 +10,8 @@ interface Engine {
     return new LargeStack.ForwardingEngine(
         HAS_CONTINUATIONS
             ? new ContinuationEngine(scheduler)
-            : new PlatformEngine(scheduler, mode == ThreadMode.SIMULATED));
+            : new PlatformEngine(
+                scheduler, mode == ThreadMode.SIMULATED || PlatformEngine.isLongLived()));
   }
 
   /** Runs the threads that the scheduler selects, until it selects none. */

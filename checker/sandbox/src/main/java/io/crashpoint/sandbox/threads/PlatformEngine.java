@@ -9,6 +9,12 @@ import org.jspecify.annotations.Nullable;
  * the turn directly to its successor.
  */
 final class PlatformEngine implements Engine {
+  private static final boolean HAS_SEVERAL_PROCESSORS =
+      Runtime.getRuntime().availableProcessors() > 1;
+
+  /** From this time on, binding pays even for a target that switches rarely. */
+  private static final long BINDING_START_NANOS = System.nanoTime() + 3_000_000_000L;
+
   private final ThreadScheduler scheduler;
   private final boolean bindsToCpu;
   private final Sandbox sandbox = Sandbox.getCurrent();
@@ -24,6 +30,11 @@ final class PlatformEngine implements Engine {
   PlatformEngine(ThreadScheduler scheduler, boolean bindsToCpu) {
     this.scheduler = scheduler;
     this.bindsToCpu = bindsToCpu;
+  }
+
+  /** Returns whether this JVM has several processors, and has made runs for some seconds. */
+  static boolean isLongLived() {
+    return HAS_SEVERAL_PROCESSORS && System.nanoTime() - BINDING_START_NANOS > 0;
   }
 
   @Nullable Thread getExecutingThread() {
