@@ -20,6 +20,8 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.evidence.LibraryLog;
+import io.crashpoint.trace.EventSink;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
@@ -237,9 +239,7 @@ final class ReplayCommand implements Callable<Integer> {
           inconclusiveReason == null
               ? evidence.outcome()
               : evidence.outcome().rejectPass(inconclusiveReason);
-      if (log) {
-        evidence.log().formatLines().forEach(specification.commandLine().getErr()::println);
-      }
+      printLog(evidence.log());
       ReplayCommands commands = targetOptions.createReplayCommands(configFile);
       String command =
           isFile ? commands.formatFileCommand(Path.of(source)) : commands.formatSeedCommand(source);
@@ -349,16 +349,33 @@ final class ReplayCommand implements Callable<Integer> {
         .laterViolations();
   }
 
+  private void printLog(LibraryLog libraryLog) {
+    if (log) {
+      libraryLog.formatLines().forEach(specification.commandLine().getErr()::println);
+    }
+  }
+
   private Evidence runScenario(Build build, Scenario scenario) throws IOException {
+    LibraryLog libraryLog = new LibraryLog();
+    try {
+      return collectEvidence(build, scenario, libraryLog);
+    } catch (IllegalStateException exception) {
+      printLog(libraryLog);
+      throw exception;
+    }
+  }
+
+  private Evidence collectEvidence(Build build, Scenario scenario, LibraryLog libraryLog) throws IOException {
+    EventSink discardingSink = (node, incarnation, sequence, event) -> {};
     if (traceDirectory == null) {
-      return build.collectEvidence(scenario, (node, incarnation, sequence, event) -> {});
+      return build.collectEvidence(scenario, discardingSink, trace -> discardingSink, libraryLog);
     }
     if (scenario.settings().hasSeveralGroups()) {
       try (GroupTraceDirectories groups =
           new GroupTraceDirectories(
               traceDirectory, build.target().getTarget().getProtocolProfile())) {
         return build.collectEvidence(
-            scenario, (node, incarnation, sequence, event) -> {}, groups::getWriter);
+            scenario, discardingSink, groups::getWriter, libraryLog);
       }
     }
     TraceManifest manifest =
@@ -368,7 +385,7 @@ final class ReplayCommand implements Callable<Integer> {
             /* orderedMessageIds= */ true);
     try (TraceDirectoryWriter writer =
         TraceDirectoryWriter.createOrdered(traceDirectory, manifest, TraceEncoding.NDJSON)) {
-      return build.collectEvidence(scenario, writer);
+      return build.collectEvidence(scenario, writer, trace -> writer, libraryLog);
     }
   }
 

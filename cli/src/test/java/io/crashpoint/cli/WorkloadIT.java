@@ -92,6 +92,23 @@ class WorkloadIT {
         .doesNotContain("violation[");
   }
 
+  @Test
+  void replayOfEscapePrintsLogAndCallers() throws Exception {
+    String members =
+        "static int startProcess() { System.out.println(\"before the escape\");"
+            + " try { new ProcessBuilder(\"true\").start(); } catch (IOException e) {} return 0; }";
+    Path target = buildWorkload("raft", members, "startProcess()", "");
+    Files.writeString(directory.resolve("scenario.yaml"), "steps: [{write: 1}]");
+
+    assertThat(
+            new Launcher(directory)
+                .runCommand("replay", "scenario.yaml", "--target", target, "--log")
+                .assertStatus(3)
+                .errors())
+        .containsSubsequence(
+            "before the escape", "at HashWorkload.applyCommand(", "error: the target escaped");
+  }
+
   /** With these names, a salt that does not reverse the order would keep it. */
   @Test
   void reportsApplyThatDependsOnOrderOfSharedMap() throws Exception {

@@ -3,6 +3,7 @@ package io.crashpoint.campaign.library;
 import io.crashpoint.explorer.Campaign;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.report.evidence.Evidence;
+import io.crashpoint.report.evidence.LibraryLog;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
@@ -46,14 +47,14 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
   }
 
   public Evidence collectEvidence(Scenario scenario, EventSink sink) {
-    return collectEvidence(scenario, sink, trace -> sink);
+    return collectEvidence(scenario, sink, trace -> sink, new LibraryLog());
   }
 
   public Evidence collectEvidence(
-      Scenario scenario, EventSink sink, Function<GroupTrace, EventSink> sinksByGroup) {
+      Scenario scenario, EventSink sink, Function<GroupTrace, EventSink> sinksByGroup, LibraryLog log) {
     return WatchedTask.callWatched(
         "the run with scenario seed " + scenario.seed(),
-        () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink, sinksByGroup));
+        () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink, sinksByGroup, log));
   }
 
   /** Replays the violating run of {@code evidence}, and returns its causes. */

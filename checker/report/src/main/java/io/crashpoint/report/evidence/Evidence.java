@@ -42,18 +42,19 @@ public record Evidence(
   /** Runs {@code scenario} once; {@code sink} receives its whole trace. */
   public static Evidence collectEvidence(
       LoadedTarget target, List<Path> libraryJars, Scenario scenario, EventSink sink) {
-    return collectEvidence(target, libraryJars, scenario, sink, trace -> sink);
+    return collectEvidence(target, libraryJars, scenario, sink, trace -> sink, new LibraryLog());
   }
 
-  /** In a run with several groups, each trace goes to its own sink, and none to {@code sink}. */
+  /** In a run with several groups, each trace goes to its own sink, and none to {@code sink}.
+   * {@code log} receives the library's output, even if the run throws. */
   public static Evidence collectEvidence(
       LoadedTarget target,
       List<Path> libraryJars,
       Scenario scenario,
       EventSink sink,
-      Function<GroupTrace, EventSink> sinksByGroup) {
+      Function<GroupTrace, EventSink> sinksByGroup, LibraryLog log) {
     EvidenceRecorder recorder =
-        new EvidenceRecorder(new SourceLookup(target, libraryJars), scenario, sink, sinksByGroup);
+        new EvidenceRecorder(new SourceLookup(target, libraryJars), scenario, sink, sinksByGroup, log);
     return recorder.createEvidence(Simulation.runScenario(target, scenario, recorder));
   }
 

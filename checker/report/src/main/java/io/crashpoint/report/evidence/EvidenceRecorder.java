@@ -54,7 +54,7 @@ final class EvidenceRecorder implements RunListener {
   private final Set<Integer> recoveredNodes = new HashSet<>();
   private final List<FaultEvidence> faults = new ArrayList<>();
   private final ArrayDeque<GroupEvent> events = new ArrayDeque<>();
-  private final LibraryLog log = new LibraryLog();
+  private final LibraryLog log;
   private @Nullable CapturedCall pendingCall;
   private @Nullable TraceValidator validator;
   private List<SourceLine> violationFrames = List.of();
@@ -67,7 +67,8 @@ final class EvidenceRecorder implements RunListener {
       SourceLookup sources,
       Scenario scenario,
       EventSink sink,
-      Function<GroupTrace, EventSink> sinksByGroup) {
+      Function<GroupTrace, EventSink> sinksByGroup, LibraryLog log) {
+    this.log = log;
     this.sources = sources;
     this.scenario = scenario;
     this.sink = sink;

@@ -1,9 +1,11 @@
 package io.crashpoint.sandbox.runtime;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.WeakHashMap;
+import java.util.stream.Collectors;
 
 /** Turns a call that would make a run nondeterministic into an error that names its call site. */
 public final class Escapes {
@@ -43,15 +45,23 @@ public final class Escapes {
   }
 
   private static String recordEscape(String action) {
-    Optional<StackWalker.StackFrame> caller =
-        STACK_WALKER.walk(frames -> frames.filter(Sandbox::isTargetFrame).findFirst());
+    List<StackWalker.StackFrame> callers =
+        STACK_WALKER.walk(frames -> frames.filter(Sandbox::isTargetFrame).toList());
+    Optional<StackWalker.StackFrame> caller = callers.stream().findFirst();
     String description =
         caller.map(Escapes::formatFrame).orElse("The target")
             + " escapes the simulation: "
             + action;
     Sandbox sandbox = Sandbox.getCurrent();
+    SandboxedProcess environment = sandbox.getEnvironment();
+    if (environment != null && sandbox.getEscape() == null) {
+      environment.writeLog(
+          callers.stream()
+              .map(frame -> "\tat " + formatFrame(frame) + "\n")
+              .collect(Collectors.joining("", description + "\n", "")));
+    }
     sandbox.recordEscape(description);
-    if (sandbox.getEnvironment() == null && caller.isPresent()) {
+    if (environment == null && caller.isPresent()) {
       INITIALIZER_ESCAPES.putIfAbsent(
           caller.get().getDeclaringClass().getClassLoader(), description);
     }
