@@ -78,8 +78,11 @@ final class ClientServiceCheck {
       group.getValidator().recordPrecondition(Precondition.BARE_MAJORITY);
       long minority = selectMinority(voters, unprovenVoters);
       WaitResult result = judgeAttempts(attemptMicros -> tryMajority(minority, attemptMicros));
+      String isolation =
+          "; the check isolated %s %d times for %d ms"
+              .formatted(NodeSet.formatNodes(minority), QUORUM_ATTEMPT_COUNT, getAttemptMicros() / 1000);
       if (!requireProgress(
-          result, unprovenVoters & ~minority, "a connected majority served no client")) {
+          result.withStallDetail(result.detail() + isolation), unprovenVoters & ~minority, "a connected majority served no client")) {
         return;
       }
       unprovenVoters &= minority;
@@ -124,7 +127,7 @@ final class ClientServiceCheck {
    * attempts, and the change is repeated.
    */
   private boolean repeatAttempt(LongPredicate attempt) {
-    long timeoutMicros = context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
+    long timeoutMicros = getAttemptMicros();
     long backlogMicros = progress.getBounds().getBacklogMicros();
     for (int count = 0; count < QUORUM_ATTEMPT_COUNT; count++) {
       progress.waitForUnblockedNodes();
@@ -136,6 +139,10 @@ final class ClientServiceCheck {
       tryVoterChange(timeoutMicros);
     }
     return false;
+  }
+
+  private long getAttemptMicros() {
+    return context.getLivenessBoundMicros() / QUORUM_ATTEMPT_COUNT;
   }
 
   private boolean tryMajority(long minority, long timeoutMicros) {

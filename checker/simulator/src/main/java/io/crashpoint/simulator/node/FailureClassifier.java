@@ -15,6 +15,8 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -215,6 +217,7 @@ final class FailureClassifier {
         Arrays.stream(root.getStackTrace())
             .filter(element -> target.isLibraryClass(element.getClassName()))
             .filter(element -> !ASSERTION_CLASSES.matcher(element.getClassName()).matches())
+            .filter(element -> !isFactoryFrame(element, root))
             .findFirst();
     String reason = UnsupportedCalls.restoreClassNames(root.toString());
     return new FailureCause(
@@ -228,6 +231,12 @@ final class FailureClassifier {
                 .orElse(""),
         List.of(root.getStackTrace()),
         joinMessages(exception, Collections.newSetFromMap(new IdentityHashMap<>())));
+  }
+
+  /** A method of the exception's class or of a superclass creates it for all of its callers. */
+  private static boolean isFactoryFrame(StackTraceElement frame, Throwable exception) {
+    return Stream.<Class<?>>iterate(exception.getClass(), Objects::nonNull, Class::getSuperclass)
+        .anyMatch(type -> type.getName().equals(frame.getClassName()));
   }
 
   private static String joinMessages(Throwable exception, Set<Throwable> visited) {

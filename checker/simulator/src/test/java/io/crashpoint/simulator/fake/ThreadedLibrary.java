@@ -85,6 +85,22 @@ public final class ThreadedLibrary {
     }
   }
 
+  static final class StoreException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    static StoreException createException() {
+      return new StoreException();
+    }
+  }
+
+  public static void throwFromFactory(Path directory, Consumer<Object> log) {
+    startThread(
+        "applier",
+        () -> {
+          throw StoreException.createException();
+        });
+  }
+
   public static void retryForever(Path directory, Consumer<Object> log) {
     startThread("retry", () -> retryAppend(Integer.MAX_VALUE));
   }

@@ -249,6 +249,7 @@ class NodeThreadsTest {
   @CsvSource({
     "retryForever, it still throws java.lang.IllegalStateException: gap in the log, retryAppend",
     "endThread, a thread ended with java.lang.IllegalStateException: missing entry, endThread",
+    "throwFromFactory, a thread ended with, throwFromFactory",
     "upgradeReadLock, a lock is never released: thread, upgradeReadLock",
     "retryTwice, it threw java.lang.IllegalStateException: gap in the log, retryAppend",
     "joinForever, a future never completes: thread, joinForever"
