@@ -21,7 +21,6 @@ import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.LibraryLog;
-import io.crashpoint.trace.EventSink;
 import io.crashpoint.report.terminal.ViolationText;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
@@ -35,6 +34,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.EventSink;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.codec.TraceDirectoryWriter;
 import io.crashpoint.trace.codec.TraceEncoding;
@@ -365,7 +365,8 @@ final class ReplayCommand implements Callable<Integer> {
     }
   }
 
-  private Evidence collectEvidence(Build build, Scenario scenario, LibraryLog libraryLog) throws IOException {
+  private Evidence collectEvidence(Build build, Scenario scenario, LibraryLog libraryLog)
+      throws IOException {
     EventSink discardingSink = (node, incarnation, sequence, event) -> {};
     if (traceDirectory == null) {
       return build.collectEvidence(scenario, discardingSink, trace -> discardingSink, libraryLog);
@@ -374,8 +375,7 @@ final class ReplayCommand implements Callable<Integer> {
       try (GroupTraceDirectories groups =
           new GroupTraceDirectories(
               traceDirectory, build.target().getTarget().getProtocolProfile())) {
-        return build.collectEvidence(
-            scenario, discardingSink, groups::getWriter, libraryLog);
+        return build.collectEvidence(scenario, discardingSink, groups::getWriter, libraryLog);
       }
     }
     TraceManifest manifest =

@@ -51,10 +51,15 @@ public record Build(TargetBundle bundle, String id, LoadedTarget target) impleme
   }
 
   public Evidence collectEvidence(
-      Scenario scenario, EventSink sink, Function<GroupTrace, EventSink> sinksByGroup, LibraryLog log) {
+      Scenario scenario,
+      EventSink sink,
+      Function<GroupTrace, EventSink> sinksByGroup,
+      LibraryLog log) {
     return WatchedTask.callWatched(
         "the run with scenario seed " + scenario.seed(),
-        () -> Evidence.collectEvidence(target, bundle.libraryJars(), scenario, sink, sinksByGroup, log));
+        () ->
+            Evidence.collectEvidence(
+                target, bundle.libraryJars(), scenario, sink, sinksByGroup, log));
   }
 
   /** Replays the violating run of {@code evidence}, and returns its causes. */

@@ -45,16 +45,20 @@ public record Evidence(
     return collectEvidence(target, libraryJars, scenario, sink, trace -> sink, new LibraryLog());
   }
 
-  /** In a run with several groups, each trace goes to its own sink, and none to {@code sink}.
-   * {@code log} receives the library's output, even if the run throws. */
+  /**
+   * In a run with several groups, each trace goes to its own sink, and none to {@code sink}. {@code
+   * log} receives the library's output, even if the run throws.
+   */
   public static Evidence collectEvidence(
       LoadedTarget target,
       List<Path> libraryJars,
       Scenario scenario,
       EventSink sink,
-      Function<GroupTrace, EventSink> sinksByGroup, LibraryLog log) {
+      Function<GroupTrace, EventSink> sinksByGroup,
+      LibraryLog log) {
     EvidenceRecorder recorder =
-        new EvidenceRecorder(new SourceLookup(target, libraryJars), scenario, sink, sinksByGroup, log);
+        new EvidenceRecorder(
+            new SourceLookup(target, libraryJars), scenario, sink, sinksByGroup, log);
     return recorder.createEvidence(Simulation.runScenario(target, scenario, recorder));
   }
 

@@ -67,7 +67,8 @@ final class EvidenceRecorder implements RunListener {
       SourceLookup sources,
       Scenario scenario,
       EventSink sink,
-      Function<GroupTrace, EventSink> sinksByGroup, LibraryLog log) {
+      Function<GroupTrace, EventSink> sinksByGroup,
+      LibraryLog log) {
     this.log = log;
     this.sources = sources;
     this.scenario = scenario;

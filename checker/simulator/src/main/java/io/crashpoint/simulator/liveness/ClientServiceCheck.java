@@ -80,9 +80,12 @@ final class ClientServiceCheck {
       WaitResult result = judgeAttempts(attemptMicros -> tryMajority(minority, attemptMicros));
       String isolation =
           "; the check isolated %s %d times for %d ms"
-              .formatted(NodeSet.formatNodes(minority), QUORUM_ATTEMPT_COUNT, getAttemptMicros() / 1000);
+              .formatted(
+                  NodeSet.formatNodes(minority), QUORUM_ATTEMPT_COUNT, getAttemptMicros() / 1000);
       if (!requireProgress(
-          result.withStallDetail(result.detail() + isolation), unprovenVoters & ~minority, "a connected majority served no client")) {
+          result.withStallDetail(result.detail() + isolation),
+          unprovenVoters & ~minority,
+          "a connected majority served no client")) {
         return;
       }
       unprovenVoters &= minority;

@@ -151,7 +151,7 @@ class ClientLevelTest {
   void majorityThatDependsOnOneNodeStalls() {
     assertThat(runScript(3, "none", "[{write: 3}]", RunListener.NONE).violation().message())
         .contains("a connected majority served no client")
-.containsPattern("; the check isolated A 10 times for 6\\d{3} ms");
+        .containsPattern("; the check isolated A 10 times for 6\\d{3} ms");
   }
 
   @Test
