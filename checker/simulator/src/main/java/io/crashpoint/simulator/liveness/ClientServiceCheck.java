@@ -79,7 +79,7 @@ final class ClientServiceCheck {
       long minority = selectMinority(voters, unprovenVoters);
       WaitResult result = judgeAttempts(attemptMicros -> tryMajority(minority, attemptMicros));
       String isolation =
-          "; the check isolated %s %d times for %d ms"
+          "; the check isolated %s %s times for %s ms"
               .formatted(
                   NodeSet.formatNodes(minority), QUORUM_ATTEMPT_COUNT, getAttemptMicros() / 1000);
       if (!requireProgress(
