@@ -99,7 +99,7 @@ Both goals were missed. Commit 11395ac9 was scored once, with all nine campaigns
 That is 0.51 of 0.4.0's time against a goal of 0.33, and 0.45 of `random`'s against 0.2. A campaign made only 13,500 to 17,200 runs, so the cap is low for these bugs,
 and the three that nobody found pull both ratios towards 1.
 
-One mutant that 0.4.0 found with every seed was not found. The older generators get about half of their former share, and the three frequent mutants
+One mutant that 0.4.0 found with every seed was not found. The older generators get about a third of their former share of the runs, and the three frequent mutants
 of the same jar may have caused masks. Neither guess was tested, since that would have meant reading the scored half.
 
 ## Shallow bugs and false alarms
@@ -108,4 +108,4 @@ On the 24 mutants of the fourth set of public reports, with two seeds and a cap 
 and the search alone 7.1 against 6.2. So the goal of no loss was missed. Mutants that the first few runs find took 7 to 8 s against 5, which no generator causes.
 
 The good library passed 50,294 runs of histories, repeated races and races, and a default campaign of 16,699.
-The legal variants had one alarm, which was [a bug of that variant](bugs/legal-variant-reads-replaced-segment.md).
+In about 110,000 such runs, on 38 of the 40 legal variants, the only alarm was [a bug of that variant](bugs/legal-variant-reads-replaced-segment.md).

@@ -32,7 +32,8 @@ and lowered large sizes and cycles from 16% to 10%. But it lowered [histories](d
 a sequence of one node does not show how logs diverge. So the measure is a weak guide. The later runs now have base weights of their own, chosen with sight of
 `mutants/deep/tuning`, and the bound is tighter. The gain of the adaptive factor alone was not measured.
 
-The price is that a bug which only the older generators reach takes about twice as long after the first 1,000 runs.
+On the good library, the later runs are then a third histories and a quarter repeated races. Mixed runs fall from 38% in release 0.4.0 to 14%,
+large sizes from 12% to 4%, and cycles from 11% to 2%. A bug that only one of those reaches, and that survives the first 1,000 runs, takes that much longer.
 
 ## Splitting
 
