@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * reasons for the rule.
  */
 public final class FindingComparison {
-  /** The variants that must show an introduced finding on the new build. */
+  /** The independent variants that must show an introduced finding on the new build. */
   private static final int BLAMING_VARIANT_COUNT = 12;
 
   /** The batches that have started after each round. Blame needs the first two rounds. */
@@ -47,7 +47,7 @@ public final class FindingComparison {
     if (isPreExisting() || !failures.isEmpty() || roundCount == ROUND_ENDS.size()) {
       return false;
     }
-    int blamingCount = counts.blamingDigests().size();
+    int blamingCount = countIndependentVariants();
     // A finding that recurs at half of the required rate may still reach the count.
     int reachableCount =
         2 * blamingCount * ROUND_ENDS.get(ROUND_ENDS.size() - 1) / Math.max(1, getBatchCount());
@@ -56,6 +56,14 @@ public final class FindingComparison {
             && reachableCount >= BLAMING_VARIANT_COUNT
             && counts.sameTraceIds().isEmpty()
             && listReplacedIds().isEmpty());
+  }
+
+  /**
+   * Counts each seed and each trace of the blaming variants once. The search chose the finding's
+   * seed for its timing on the new build, so the variants that keep it are one sample.
+   */
+  private int countIndependentVariants() {
+    return Math.min(counts.blamingSeeds().size(), counts.blamingDigests().size());
   }
 
   /** Returns whether {@link #getCounts} show that the old build has the finding. */
@@ -149,10 +157,10 @@ public final class FindingComparison {
           "it may be another signature of "
               + String.join(", ", listReplacedIds())
               + ", which the old build shows instead with the same symptom";
-    } else if (blamingCount < BLAMING_VARIANT_COUNT) {
+    } else if (countIndependentVariants() < BLAMING_VARIANT_COUNT) {
       doubt =
-          "%s are required, and in %s more the old build missed a fault or did not pass"
-              .formatted(BLAMING_VARIANT_COUNT, counts.discardedCount());
+          "they have %s of the %s required seeds, and in %s more the old build missed a fault or did not pass"
+              .formatted(countIndependentVariants(), BLAMING_VARIANT_COUNT, counts.discardedCount());
     } else {
       doubt = oldShortfall != null ? oldShortfall : describeHidingBugs(newIds);
     }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param oldEvidence names the run of the old build that shows the finding; null if none does
  * @param blamingDigests the trace digests of the variants that show the finding on the new build,
  *     and whose run on the old build reached its faults and passed
+ * @param blamingSeeds the seeds of those variants
  * @param discardedCount the other variants that show it on the new build
  * @param newCountsById the number of the new build's runs with each finding
  * @param oldCountsById the number of the old build's runs with each finding
@@ -29,6 +30,7 @@ public record PairCounts(
     @Nullable String oldEvidence,
     int pairCount,
     SortedSet<Long> blamingDigests,
+    SortedSet<Long> blamingSeeds,
     int discardedCount,
     SortedMap<String, Integer> newCountsById,
     SortedMap<String, Integer> oldCountsById,
@@ -41,6 +43,7 @@ public record PairCounts(
         oldEvidence,
         0,
         new TreeSet<>(),
+        new TreeSet<>(),
         0,
         new TreeMap<>(),
         new TreeMap<>(),
@@ -50,7 +53,6 @@ public record PairCounts(
 
   /** The order of additions does not change the result. */
   public PairCounts addCounts(PairCounts other) {
-
     return new PairCounts(
         Stream.of(oldEvidence, other.oldEvidence)
             .filter(Objects::nonNull)
@@ -58,6 +60,7 @@ public record PairCounts(
             .orElse(null),
         pairCount + other.pairCount,
         createUnion(blamingDigests, other.blamingDigests),
+        createUnion(blamingSeeds, other.blamingSeeds),
         discardedCount + other.discardedCount,
         sumCounts(newCountsById, other.newCountsById),
         sumCounts(oldCountsById, other.oldCountsById),

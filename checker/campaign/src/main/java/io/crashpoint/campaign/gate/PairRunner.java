@@ -62,6 +62,7 @@ public final class PairRunner {
   private final String causeKind;
   private final SortedSet<String> sameTraceIds = new TreeSet<>();
   private final SortedSet<Long> blamingDigests = new TreeSet<>();
+  private final SortedSet<Long> blamingSeeds = new TreeSet<>();
   private final Set<String> symptomIds;
   private final SortedSet<String> similarIds = new TreeSet<>();
   private final SortedMap<String, Integer> newCountsById = new TreeMap<>();
@@ -116,6 +117,7 @@ public final class PairRunner {
         shownOnOld ? "a variant of its scenario shows it on the old build" : null,
         pairCount,
         blamingDigests,
+        blamingSeeds,
         discardedCount,
         newCountsById,
         oldCountsById,
@@ -144,6 +146,7 @@ public final class PairRunner {
     }
     if (valid) {
       blamingDigests.add(digest);
+      blamingSeeds.add(newVariant.seed());
     } else {
       discardedCount++;
     }

@@ -26,6 +26,7 @@ class FindingComparisonTest {
         null,
         32,
         digests,
+        digests,
         0,
         new TreeMap<>(),
         new TreeMap<>(old),
@@ -62,6 +63,24 @@ class FindingComparisonTest {
     assertThat(decideStatus()).isEqualTo(FindingStatus.UNDECIDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, UNDECIDED", "11, UNDECIDED", "12, INTRODUCED"})
+  void variantsWithOneSeedCountOnce(int seedCount, FindingStatus expected) {
+    runRounds(
+        index ->
+            new PairCounts(
+                null,
+                32,
+                createBatch(index, 8, Map.of()).blamingDigests(),
+                new TreeSet<>(LongStream.range(0, seedCount).boxed().toList()),
+                0,
+                new TreeMap<>(),
+                new TreeMap<>(),
+                new TreeSet<>(),
+                new TreeSet<>()));
+    assertThat(decideStatus()).isEqualTo(expected);
+  }
+
   @Test
   void oneRunOfTheOldBuildInTheSecondRoundOutweighsAnyCount() {
     runRounds(
@@ -94,6 +113,7 @@ class FindingComparisonTest {
             null,
             0,
             new TreeSet<>(),
+            new TreeSet<>(),
             0,
             new TreeMap<>(Map.of("other", newCount)),
             new TreeMap<>(Map.of("other", 2)),
@@ -117,6 +137,7 @@ class FindingComparisonTest {
         new PairCounts(
             null,
             0,
+            new TreeSet<>(),
             new TreeSet<>(),
             0,
             new TreeMap<>(newCount == 0 ? Map.of() : Map.of("other", newCount)),
