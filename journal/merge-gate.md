@@ -127,3 +127,22 @@ That mutant as a regression exits with 3: an old bug in the same crash window en
 Comparisons used to ignore `--time-limit`. On one machine they now end with it. A search without a run count would use all of that time, so it gets a fifth:
 the search of the old build needs three fifths. The share is derived, not measured. A fleet's clock stops with the search, so its comparisons have no such bound.
 One gate with `--time-limit 60s` on two threads made 80 runs, and blamed a regression after 31 s.
+
+## One seed is one sample
+
+MicroRaft's election noise was raised from 100 to 150 ms. The gate blamed that edit for `no-progress: vote requests are rejected`, with 17 of 332 variants against none.
+30% of the variants of a finding with a fault keep its seed. A repeat with 256 variants of the shrunk finding separated the two kinds:
+
+| Variants | Count | Fail on the new build | On the old build |
+|---|---|---|---|
+| With the finding's seed | 66 | 26 | 0 |
+| With a fresh seed | 190 | 3 | 0 |
+
+The search had selected that seed for its timing on the new build. Moving the fault changes the trace digest but not that timing, so counting digests counted one sample many times.
+The prototype had noted that such variants have no error bound, and relied on the search of the old build. That search misses a bug which is in one run of several hundred.
+
+Blame now needs twelve different seeds. The gate of that finding's file then continued to further rounds, where a variant showed the bug on the old build: exit status 4.
+Variants still keep the seed as often as before, since one of them may show the finding on the old build. The rules for renamed and hidden findings still count traces, so that fewer seeds cannot make a finding pre-existing.
+
+The expected cost was that races, which suit one seed, would be undecided. It did not appear in the one trial: all four findings of `checksum-instance-shared-between-threads` are still introduced,
+one of them only in the last round. The reverted fixes of R1, R6 and R9 on Ratis are too.

@@ -160,7 +160,8 @@ public final class FindingComparison {
     } else if (countIndependentVariants() < BLAMING_VARIANT_COUNT) {
       doubt =
           "they have %s of the %s required seeds, and in %s more the old build missed a fault or did not pass"
-              .formatted(countIndependentVariants(), BLAMING_VARIANT_COUNT, counts.discardedCount());
+              .formatted(
+                  countIndependentVariants(), BLAMING_VARIANT_COUNT, counts.discardedCount());
     } else {
       doubt = oldShortfall != null ? oldShortfall : describeHidingBugs(newIds);
     }
