@@ -57,7 +57,8 @@ The two versions ran alternately, on three cores of an overloaded machine.
 | 0.4.0, three coordinators on SQLite | 96, 97, 87 | 104, 104, 101 | 106, 107, 104 | 1% | 3,315 to 3,582 |
 | 0.5.0, replicated, the leader killed | 27, 20, 19 | 53, 54, 53 | 88, 89, 90 | 23% to 25% | 1,078 to 1,108 |
 
-The goal was half the median; the result is 51%. The checks hold 9,600 s of work, which takes the 160 workers that the night leaves
+A repetition on six cores gave medians of 53, 52 and 52 s against 106, 105 and 105 s, and worst waits of 90 to 92 s against 109 to 112 s.
+The goal was half the median; the result is 51%, and 50% in the repetition, with no change to the scheduler. The checks hold 9,600 s of work, which takes the 160 workers that the night leaves
 60 s, before any load or fault. The gains of the queue, the width and the first pass were not measured separately, and all checks belonged to one team.
 
 The first version of the first pass searched all free workers for each lease, which is quadratic on an idle fleet. It now selects each campaign's workers once in a cycle.

@@ -77,8 +77,41 @@ The remaining runs shared 16 cores with other work, at load averages of 30 to 18
 - With all four changes, a paused follower with a third of the workers idled one for 3.9 s, and a killed leader for 9.7 s.
 - A night of 2,210,651 tasks took 46 minutes with nine faults, before the last two changes. The audit was clean. A coordinator with a heap of 1,500 MiB
   had at most 2.7 GiB resident when sampled, and ended with 2.3 GiB on disk, about half of it the campaign's search snapshots. Most minutes without a fault were 95 to 99% busy.
-  But the whole was 80% busy, and seven faults idled a worker for 7 to 174 s: see [the open bug](bugs/handshakes-prolong-failover.md).
+  But the whole was 80% busy, and seven faults idled a worker for 7 to 174 s: see [the bug](bugs/handshakes-prolong-failover.md).
 - `fleet backup` saved 633 MB in 9 s during that night.
 - A stopped `postgres-ha` store of 0.4.0 was started again and imported. `check --attach` then downloaded the same files as from the old store.
 
 The scripts of both PostgreSQL stores were deleted after these runs. 866e6d88 is the last commit of this work that has them.
+
+## A queue for handshakes
+
+These runs had 10,000 workers, their generators and three coordinators on six cores of a machine at a load average of 40 to 100. Each ran once.
+
+| Version | JDK | Timeouts while the workers connect | Longest idle time after a kill of the leader |
+|---|---|---|---|
+| Before | 17 | 12,600 | 5.3 s |
+| A queue in order of arrival, in the coordinator and in the generator | 17 | Over 100,000, and no end | 20.5 s |
+| The newest first | 25 | 1,450, then 1,750 | 4.7 s, then 5.1 s |
+| Also the two changes below | 25 | Not counted | 3.9 s and 2.3 s |
+
+The JDK changed with the order, so the gain of each is not known. In order of arrival, the generator's queue served only connections that had timed out.
+A semaphore around the handshake would block the server's threads, and a limit on unfinished connections would let silent clients hold it; neither was built.
+A wrong guess was that Jetty advances a handshake when it fills an empty buffer.
+
+After a kill of all three coordinators, all workers were back in 64 s. One coordinator reached its limit of 20,000 file descriptors, so it now stops accepting before that.
+
+- **A cycle read every open task and every worker,** which was about half of its time. With partial indexes, the two queries take 1.1 ms instead of 6.4.
+- **Workers return to a recovered coordinator.** When all returned within 20 s, its cold JVM idled them for up to 3.7 s. They now take up to 80 s.
+
+A night of 2,210,890 tasks then took 40 minutes on those six cores, with nine faults, beside builds and tests at a lower priority.
+The audit was clean. A coordinator had at most 2.3 GiB resident when sampled, and ended with 2.3 GiB on disk.
+The workers were 93.3% busy, which misses the goal. Seven faults idled a worker for over 5 s: 5.6 to 9.0 s, and once 64 s.
+Most of these peaks came while a coordinator caught up, and the longest had no timeout in its first 20 s.
+So the likely cause is that the leader's one transaction thread lacked CPU. [Separate machines](fleet-on-machines.md#ten-thousand-workers) test that.
+
+## What a snapshot costs
+
+Every snapshot still copies all task rows: 445 MB near the end of that night. It runs on its own thread. In the last full minute, with 2.2 million rows,
+the workers were 99.1% busy and waited at most 0.9 s. So packing the rows into files was not built. A ledger with a week of such nights is not measured.
+
+Each replica verifies half a MiB of its files a second, in turn. Otherwise the copies of a file that nothing reads could be damaged one after the other.

@@ -24,8 +24,6 @@ What each still needs, and where that starts in the code.
 
 [It is built](replicated-ledger.md), except for these parts.
 
-- A finished task stays a row until its campaign is deleted, and every snapshot copies all rows. Packing merged rows into files would
+- A finished task stays a row until its campaign is deleted, and every snapshot [copies all rows](replicated-ledger.md#what-a-snapshot-costs). Packing merged rows into files would
   start in `RunningCampaign.completeMerge`; `RequestRecorder`, `RollbackCheck` and `TaskTable` read them.
 - The members are fixed. `RaftNode.changeVoters` exists, but `FileReplicator` counts its majority from `Membership`.
-- A stored file is verified only when it is read or backed up.
-- A worker does not return to a coordinator that has recovered, so their connections stay uneven until the next fault.

@@ -1,8 +1,8 @@
 # TLS handshakes prolong a failover on a machine without spare CPU
 
-- State: open
+- State: fixed
 - Found by: a benchmark
-- Test: `HandshakeTest.runsEveryHandshakeAtOnceBecauseOfOpenBug` shows only the suspected cause. `benchmarks/fleet-load` shows the symptom beside other work that oversubscribes the cores four times
+- Test: `HandshakeTest`, `ConnectionLimitIT`
 
 ## Symptom
 
@@ -10,11 +10,11 @@ With 10,000 workers, a kill of the leader idled a worker for up to 174 s, at a l
 
 ## Cause
 
-Probably the workers' handshakes, which delay other requests beyond their timeouts, so that those workers connect anew. The logs show tens of thousands of
-timeouts a minute, and no further election. The load generator shared the cores, and its own handshakes cost more than the coordinators'.
+Each timeout started another handshake, and every handshake had a thread of the server's pool, so they delayed other requests beyond their timeouts.
+The load generator made it worse: it ran its own handshakes on the threads that served all its workers.
 
 ## Fix
 
-Partial. Workers now keep [a standby connection, and the connection of a request that timed out](../replicated-ledger.md). The figure above is from before both.
-With both, 10,000 workers that connected at a load average of 155 still had 15,000 failed requests, and the run was ended before its first fault.
-A coordinator could limit its concurrent handshakes, so that connected workers keep their answers.
+Workers keep a standby connection, and the connection of a request that timed out. A coordinator runs handshakes on half as many threads as it has cores,
+the newest first, and stops accepting before it runs out of file descriptors. See [the measurements](../replicated-ledger.md#a-queue-for-handshakes),
+which also show that coordinators on shared cores still miss the goal of 5 s.

@@ -6,7 +6,7 @@
 
 ## Symptom
 
-A night of ten minutes on Ratis had no verdict six minutes after its limit. Two of its 9,159 runs had not ended, and one had exceeded the
+A night of ten minutes on Ratis had no verdict five minutes after its limit. Two of its 9,159 runs had not ended, and one had exceeded the
 run timeout. One wait had a timeout of 1,234 s of virtual time, and still ran after 14,000 s. The other had 1,723 s, and ran after 5,100 s.
 
 ## Cause

@@ -24,6 +24,15 @@ final class MemoryBudgetTest {
         .hasMessageContainingAll("has 511 MiB", "at least 512 MiB");
   }
 
+  /** An expected failure: see journal/bugs/executors-exceed-four-gib.md. */
+  @Test
+  void fullHeapLeavesUnderOneGibBecauseOfOpenBug() {
+    long memoryBytes = 3_983L << 20;
+    long heapBytes = memoryBytes * MemoryBudget.HEAP_PERCENT / 100;
+    assertThat(MemoryBudget.computeExecutorLimit(heapBytes, memoryBytes) - heapBytes)
+        .isLessThan(1L << 30);
+  }
+
   @Test
   void leavesRoomForWorkerBesideExecutor() {
     assertThat(MemoryBudget.computeExecutorLimit(2_458L << 20, 4_096L << 20))
