@@ -16,3 +16,4 @@ The completion of a request changes what a host must open, but has no checkpoint
 ## Fix
 
 The attribution repeats the previous checkpoint with the later one's replicas. If that fails too, the completion is the cause, and the finding names no action.
+The window's own symptom decides that, since the run may end with another one.

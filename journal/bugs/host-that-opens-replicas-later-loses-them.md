@@ -16,3 +16,4 @@ The replicas were counted when `startHost` returned. Its Javadoc said so, but a 
 
 They are counted when `GroupHost.openReplicas` completes, which by default is at once.
 A timeout in its place would delay every true `group-lost`, and a paused process could exceed it.
+The first version still counted them after a stop had ended the opening, which that host showed in 69 runs (`SeveralGroupsTest.hostMayStopBeforeItHasOpenedItsReplicas`).

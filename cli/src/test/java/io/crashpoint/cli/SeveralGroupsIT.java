@@ -133,6 +133,22 @@ class SeveralGroupsIT {
     assertThat(actions).startsWith("recovery", "recovery", "recovery", "creation");
   }
 
+  /** B is down during the deletion, and restarts without a replica. */
+  @Test
+  void sweepOfAHostWithoutReplicasIsComplete() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "run.yaml",
+        """
+        sweep: {nodes: B, phase: recovery}
+        cluster: {voters: 1, spares: 1, groups: 2}
+        disk: {model: process}
+        steps: [{create_group: {group: 2, voters: B}}, {delete_group: 2}]
+        """);
+
+    launcher.runCommand("check", "run.yaml", "--threads", 1, "--output", "out").assertStatus(0);
+  }
+
   @Test
   void foreignFilesAreNoLeakOfTheHost() {
     WorkloadExample.assertPass(

@@ -133,6 +133,15 @@ class SeveralGroupsTest {
   }
 
   @Test
+  void hostMayStopBeforeItHasOpenedItsReplicas() {
+    String script =
+        "steps: [{write: 1}, {crash: {nodes: A, downtime: 1h}}, {restart: A}, {wait: 10ms}, {stop: A}]";
+
+    assertThat(runScenario(Defect.OPENS_IN_BACKGROUND, script, RunListener.NONE).verdict())
+        .isEqualTo(Verdict.PASS);
+  }
+
+  @Test
   void hostMayOmitAReplicaThatItCouldNotRead() {
     String script =
         "steps: [{write: 1}, {crash: {nodes: A, downtime: 1s}}, {crash: {nodes: A, kind: eio, at_call: %d, phase: recovery}}, {wait: 2s}]";

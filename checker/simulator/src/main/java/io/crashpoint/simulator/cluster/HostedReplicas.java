@@ -256,6 +256,9 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   void handleRecovery() {
     if (!acceptingRequests && hasRecovered()) {
       acceptingRequests = true;
+      if (members.isEmpty() && node.getIncarnationNumber() > 1) {
+        recorder.recordRecoveryWithoutReplicas(node.getId());
+      }
       cluster.scheduleTask(() -> slots.forEach(this::sendRequest));
     }
   }
@@ -263,7 +266,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   @Override
   public void stopLibrary(BiConsumer<Object, @Nullable Throwable> completion) {
     stopping = true;
-    Objects.requireNonNull(host).submitCall(adapter -> adapter.stopHost().whenComplete(completion));
+    Objects.requireNonNull(host).stopHost(completion);
   }
 
   @Override

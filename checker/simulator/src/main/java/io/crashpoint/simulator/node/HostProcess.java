@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
   private final BitSet openGroups = new BitSet();
   private @Nullable GroupHost host;
   private boolean started;
+  private boolean stopping;
 
   public HostProcess(RunContext context, Incarnation process, Catalog catalog) {
     super(context, process);
@@ -62,6 +64,10 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
   }
 
   private void finishStart(@Nullable Throwable failure, Runnable completion) {
+    // A stop may end the opening early.
+    if (stopping) {
+      return;
+    }
     if (failure != null) {
       process.reportFailure(failure);
     }
@@ -112,6 +118,14 @@ public final class HostProcess extends ProcessView implements GroupHost.Environm
   /** Records that the host has completed the deletion of its replica of {@code groupNumber}. */
   public void recordDeletion(int groupNumber) {
     openGroups.clear(groupNumber);
+  }
+
+  public void stopHost(BiConsumer<Object, @Nullable Throwable> completion) {
+    submitCall(
+        adapter -> {
+          stopping = true;
+          var unused = adapter.stopHost().whenComplete(completion);
+        });
   }
 
   public boolean isOpen(int groupNumber) {

@@ -29,12 +29,10 @@ import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.target.Capability;
 import io.crashpoint.target.Target;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
-import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -54,10 +52,6 @@ import org.jspecify.annotations.Nullable;
 public final class IsolatedNode implements IncarnationHost, ReplicaHost {
   /** A capture takes memory for each file, and a recovery may make a call for each file. */
   private static final int MAX_POINT_COUNT = 64;
-
-  private static final RecoveredState HOST_STATE =
-      new RecoveredState(
-          0, NodeSet.NO_NODE, null, 1, List.of(), 0, 0, 0, Configuration.EMPTY, StateDigest.EMPTY);
 
   private final Incarnation incarnation;
   private final int incarnationNumber;
@@ -241,7 +235,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
     WorkBudget budget = new WorkBudget(context);
     if (context.scenario().settings().hasSeveralGroups()) {
       new HostProcess(context, probe.incarnation, probe.new ProbeCatalog(context, replicas))
-          .startHost(() -> probe.finishRecovery(HOST_STATE));
+          .startHost(() -> probe.finishRecovery(RecoveredState.UNREPORTED));
     } else {
       probe.incarnation.addReplica(probe).startLibrary();
     }
@@ -331,7 +325,7 @@ public final class IsolatedNode implements IncarnationHost, ReplicaHost {
                 public void recordEvent(Event event) {
                   if (event instanceof Event.Recovered recovered
                       && statesByGroup.putIfAbsent(groupNumber, recovered.state()) == null) {
-                    finishRecovery(HOST_STATE);
+                    finishRecovery(RecoveredState.UNREPORTED);
                   }
                 }
               });

@@ -11,6 +11,7 @@ import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;
 import io.crashpoint.trace.Event;
+import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.TraceDigest;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,6 +133,11 @@ public final class Recorder {
       stopped = true;
       queue.haltRun();
     }
+  }
+
+  /** Reports the end of a host's recovery in which no replica has a state to judge. */
+  public void recordRecoveryWithoutReplicas(int node) {
+    listener.onRecovery(node, RecoveredState.UNREPORTED, RecoveryCheck.UNREPORTED);
   }
 
   private void recordInTrace(

@@ -86,6 +86,7 @@ public final class FakeHostTarget extends ForwardingTarget {
   private final class Host implements GroupHost {
     private final Environment environment;
     private final Path root;
+    private boolean stopping;
     private final Map<Integer, TargetNode> replicas = new TreeMap<>();
 
     Host(Environment environment) throws IOException {
@@ -110,7 +111,7 @@ public final class FakeHostTarget extends ForwardingTarget {
       scheduleTask(
           50,
           host -> {
-            if (defect == Defect.OPENS_IN_BACKGROUND) {
+            if (defect == Defect.OPENS_IN_BACKGROUND && !stopping) {
               openAllReplicas();
             }
             opened.complete(true);
@@ -214,7 +215,10 @@ public final class FakeHostTarget extends ForwardingTarget {
 
     @Override
     public CompletionStage<?> stopHost() {
-      return CompletableFuture.completedFuture(true);
+      stopping = true;
+      CompletableFuture<Boolean> stopped = new CompletableFuture<>();
+      scheduleTask(opensInBackground() ? 100 : 0, host -> stopped.complete(true));
+      return stopped;
     }
 
     private Path getDirectory(int number) {
