@@ -128,6 +128,52 @@ Comparisons used to ignore `--time-limit`. On one machine they now end with it. 
 the search of the old build needs three fifths. The share is derived, not measured. A fleet's clock stops with the search, so its comparisons have no such bound.
 One gate with `--time-limit 60s` on two threads made 80 runs, and blamed a regression after 31 s.
 
+## A larger blind score
+
+An independent model tester wrote the pairs before reading the gate's code, and ran them on a copy of commit 4c00fefb, with 200 runs, one thread and one seed each.
+A script combined 31 edits of `raft/` (timing, batching, message counts, extra syncs, renamed classes, methods and files) with four old bugs, drawn from `mutants/` for each pair.
+Fixes and regressions were drawn from there too, without a check that 200 runs can find them. Five fixes removed a frequent bug that hides others.
+MicroRaft 0.9 had its real bugs, and got small edits, fixes of M3, M4 and M8, and three regressions. The patches and the script are not committed.
+
+The plan was 100 harmless pairs and 30 regressions. Other work took most of the six cores, so only these started, in an order that was fixed beforehand:
+
+| Library | Change | Exit status 4 | 3 | 1 | Stopped unfinished |
+|---|---|---|---|---|---|
+| `raft` | Harmless edit | 36 | 2 | 0 | 0 |
+| `raft` | Fix | 10 | 0 | 0 | 0 |
+| MicroRaft | Harmless edit | 8 | 0 | **1** | 2 |
+| MicroRaft | Fix | 3 | 0 | 0 | 0 |
+| `raft` | Regression | **3** | 0 | 8 | 3 |
+| MicroRaft | Regression | 0 | 0 | 3 | 0 |
+
+So 57 of 60 finished harmless pairs exited with 4, and 11 of 14 finished regressions with 1. The goals are 95% and 90%, with at most 1% blamed.
+With only the first compiler and a heap of 1 GB, a harmless pair took a median of 57 CPU seconds (23 to 396), and a regression 149 (33 to 489).
+Four of the five unfinished gates had run for over 13 minutes, so these figures omit the most expensive ones.
+
+- **The blamed edit** is [below](#one-seed-is-one-sample).
+- **The passed regressions** were not found by the search: no finding was absent from the old build. Two are `previous-format-rejected-after-upgrade`,
+  which needs a campaign with `upgrade_from`. The third is `read-error-treated-as-end-of-log`, beside an old bug in 146 of the 200 runs.
+- **The undecided edits** each rename a file or extract a method, and also change the trace. The gate names an old signature that each finding may be, but cannot prove it.
+
+**Ratis has no score.** A history of 20,000 runs at idle priority reached 653, in 1,130 CPU seconds. One gate without a history, of the fix of R2, was stopped after 66 of its 200 runs
+and 870 CPU seconds, when it had made 522 comparison runs. Only the scripts of four example findings were gated as reverted fixes, with one run each and after the fix below.
+R1, R6 and R9 exited with 1, in 43 to 66 CPU seconds. The script of R2 passed with the gate's seed, so that gate exited with 0.
+
+## Staged triage and steering in a gate
+
+A gate never refines. It shrinks briefly only a finding that the old build has already shown, so [staged triage](staged-triage.md) changes no status.
+
+[Steering](known-bugs.md) changes which seeds both searches draw, but no replay, variant or run of the changed code. For a trial, the old bug ended nearly every run with one value of `segment_bytes`,
+and a missing sync needed the same value. Half of the runs drew it.
+
+| Runs | Runs that end at the old bug | The missing sync as a regression | The fix of the old bug, which uncovers it |
+|---|---|---|---|
+| 200 | 97 | In 1 run; exit status 1 | Exit status 3 |
+| 800 | 245 | In 4 runs; exit status 1 | Exit status 3 |
+
+Both fixes were undecided because of one run of `wrong-restore`, for which no run of the old build passed. A rarer missing sync behind that value was not found in 200 runs, with or without the old bug.
+Steering had little effect on 200 runs. In a longer gate, a regression that needs the avoided trait can get as few as a fifth of its runs. That is a cost in detection, like that of a mask.
+
 ## One seed is one sample
 
 MicroRaft's election noise was raised from 100 to 150 ms. The gate blamed that edit for `no-progress: vote requests are rejected`, with 17 of 332 variants against none.
