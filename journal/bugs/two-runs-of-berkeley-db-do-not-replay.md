@@ -14,8 +14,10 @@ Twelve neighbouring runs replayed to their recorded digests, and the campaign's 
 
 ## Cause
 
-Unknown. The bundle has no dependencies, so the remedy in the error message does not apply.
-The state that runs can still share is that of enums, of classes that are taken for constants, and of the JDK.
+Unknown, but not the shared state of dependencies that the error message names: the bundle has none.
+The difference is deterministic. `check` of that one scenario in a fresh JVM always gives the violation's digest, also without probes, and `replay` always gives the other.
+The repetition of the determinism check differs from the first execution too. So the search's first execution differs from a replay, perhaps through what observes it.
+The scenario uses `starve` preemption and assertions.
 
 ## Fix
 
