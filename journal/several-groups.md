@@ -81,7 +81,7 @@ where one with a single group probes 13. Its second crashes took 44% of the time
 ## Ratis
 
 A campaign with four groups made 1,968 runs without an error or an inconclusive run, and I stopped it while it was shrinking. Of those runs 1,424 violated.
-With `-Xmx5g` and six threads its process had grown to 14 GB; with `-Xmx3g`, `-XX:MaxDirectMemorySize=512m`, `MALLOC_ARENA_MAX=2` and five, it had 4 GB when I looked.
+With `-Xmx5g` and six threads its process had grown to 14 GB, [because glibc kept freed buffers](#memory).
 
 These findings need groups. I read the first three against the source of 3.3.1:
 
@@ -105,3 +105,41 @@ nor a generator. Each had one campaign, `examples/groups.yaml --fail-fast --thre
 | cockroachdb/cockroach#2798 | Forgets its tombstones at a restart, so a message recreates a replica | `group-returned` | 3 | 8 |
 | apache/iotdb#5648 | Deletes only the groups in a map that a restart does not recover | `group-returned` | 1 | 8 |
 | matrixorigin/matrixcube#461 | Never finishes an interrupted deletion of files | Missed | 2,733 | 367 |
+
+The miss was [a check that did not exist](bugs/files-of-deleted-replicas-are-unchecked.md). With it, that bug is found in 14 CPU seconds, which is no blind score.
+The bundled host then passed 4,536 of 4,537 runs, and [one was inconclusive](bugs/several-groups-reach-the-event-limit.md). A sweep of a deletion on Ratis had no such leak in 671 runs.
+
+It also wrote two correct hosts:
+
+| The host | Before the fixes | After them |
+|---|---|---|
+| Has a registry, and opens a replica every 20 ms | [`group-lost`](bugs/host-that-opens-replicas-later-loses-them.md) at once | 2,224 runs passed |
+| Writes a tombstone, and deletes the files 3 s later | 3,626 runs passed | 4,824 runs passed |
+
+Time ended both before 5,000 runs. The second host first deleted files after its stop, by my mistake, and the checker reported that.
+
+### Memory
+
+Ratis with four groups, JDK 25, four threads and `-Xmx2g`, once each on a busy machine. The replay JVMs took another 700 to 900 MiB.
+
+| Build | Resident memory |
+|---|---|
+| Before | 2,660 MiB after 200 CPU seconds, and 3,880 after 400 |
+| [With trims](bugs/local-campaign-keeps-freed-memory.md) | At most 3,070 MiB in samples from 250 to 960 CPU seconds, and 2,760 in the last |
+
+The campaign with `-Xmx5g` was not repeated, and no worker was measured.
+
+### Ten stalls of Ratis
+
+I read their logs against the source of 3.3.1, and found no false alarm. Three remain undecided. The labels are a model's.
+
+| Runs | Mechanism | Judgement |
+|---|---|---|
+| 2 | `effectiveCommitIndex` takes a missing previous entry for index 0. A follower commits its stale entry 0, and then rejects every append | A bug |
+| 2 | `SnapshotInstallationHandler` adopts the configuration of a request that it has rejected for its old term | A bug |
+| 1 | An outgoing voter of a joint configuration closes itself as `NOT_IN_CONF`, and the new voter still runs as a listener | A bug |
+| 1 | The leader sends entry 1 without a previous entry, and retries that request forever | A bug; its origin is unknown |
+| 1 | `addConfRequest` fails its own assertion on every request | A bug; its origin is unknown |
+| 1 | A restarted follower closes after its entry 0, a configuration, is replaced | Undecided; `removeConfigurations` probably leaves it no peers |
+| 1 | The leader's appender for a listener is interrupted, and no other starts | Undecided |
+| 1 | A write never completes in a group that commits | Undecided |
