@@ -113,10 +113,10 @@ It also wrote two correct hosts:
 
 | The host | Before the fixes | After them |
 |---|---|---|
-| Has a registry, and opens a replica every 20 ms | [`group-lost`](bugs/host-that-opens-replicas-later-loses-them.md) at once | 2,224 runs passed |
-| Writes a tombstone, and deletes the files 3 s later | 3,626 runs passed | 4,824 runs passed |
+| Has a registry, and opens a replica every 20 ms | [`group-lost`](bugs/host-that-opens-replicas-later-loses-them.md) at once | 2,657 runs passed |
+| Writes a tombstone, and deletes the files 3 s later | 3,626 runs passed | 5,000 runs passed |
 
-Time ended both before 5,000 runs. The second host first deleted files after its stop, by my mistake, and the checker reported that.
+Time limits ended the campaigns with fewer than 5,000 runs. The second host first deleted files after its stop, by my mistake, and the checker reported that.
 
 ### Memory
 

@@ -7,7 +7,7 @@
 ## Symptom
 
 One of 4,537 default runs on `raft` with two to four groups was inconclusive: "the run reached its limit of 13184399 events". So its campaign exited with status 3.
-With `--snapshot-bytes 1MB` it passes, after 1,259,707 events.
+With `--snapshot-bytes 1MB` it passes, after 1,259,707 events. The build before the check of leftover files reaches the same limit.
 
 ## Cause
 
