@@ -51,3 +51,20 @@ In the largest, the coordinators had 4 cores each, at most 1.6 GiB resident and 
 So the control plane holds, but the night does not: [slow runs](bugs/slow-runs-delay-a-nights-verdict.md) cost it the verdict's deadline, and they and the memory limit cause errors.
 The second night had met both goals, because 13,596 runs rarely include such a run. At the measured rate, 1,000 workers would make 200,000 full-size runs in 26 minutes.
 No more than 500 machines were available, so 1,000 workers are not confirmed. Nobody has judged these findings for false alarms.
+
+## Ten thousand workers
+
+The load generators of `benchmarks/fleet-load` ran on one machine of 8 cores, against three coordinators of 4 cores, once. They stored 610,784 tasks
+in ten minutes, and were 97.4% busy, with the faults and the drain at the end. The audit was clean.
+
+| Fault, until the coordinator had caught up | Longest idle time of a worker |
+|---|---|
+| None | 0.8 s |
+| A follower loses power | 3.6 s |
+| A follower is paused for 30 s, twice | 3.8 and 3.9 s |
+| The leader loses power, and returns with an empty disk | 3.5 s |
+| The leader is killed | 1.8 s |
+| The leader is paused | 4.1 s |
+
+No catch-up delayed a worker here, whereas at a similar size it did [on shared cores](replicated-ledger.md#a-queue-for-handshakes).
+This run had only 28% of a night's tasks, so the goal is not shown for a whole night.
