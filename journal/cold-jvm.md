@@ -71,7 +71,7 @@ classes of Java 8 cannot have the nestmates that it needs. The launcher's subpro
 
 C1 takes about 40% of an easy finding. JDK 17 cannot keep compiled code between processes, so only a resident checker would remove that.
 The goal was 3 s for the easiest mutants. With the new shrinker they took 2.5 to 3 s on the machine of these experiments, but 4.1 s
-in the [benchmark](../benchmarks/RESULTS.md#time-to-a-confirmed-finding), which runs 24 trials at once on another machine.
+in the benchmark, which runs 24 trials at once on another machine.
 
 A restart during triage discards the first JVM's shrinking. One trial of `record-size-limited-at-recovery` took 75 s, of which the
 search and the final triage explain 45.
