@@ -5,11 +5,9 @@ import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.LargeStack;
 import io.crashpoint.sandbox.threads.ScheduledThread;
-import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.sandbox.threads.WaitKind;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -402,9 +400,7 @@ public class SimulatedThread implements Runnable {
   /** Another thread's stack is empty, which {@link Thread#getStackTrace} allows. */
   public StackTraceElement[] getStackTrace() {
     return equals(currentThread())
-        ? Arrays.stream(new Throwable().getStackTrace())
-            .map(StaticFields::restoreFrame)
-            .toArray(StackTraceElement[]::new)
+        ? PortableStackTraces.captureThreadStack()
         : new StackTraceElement[0];
   }
 

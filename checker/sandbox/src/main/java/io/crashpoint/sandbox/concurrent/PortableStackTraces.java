@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.sockets;
+package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.Replaces;
@@ -12,6 +12,7 @@ import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Hides the frames of the JDK and of the checker from a target. They differ between JDKs, and
@@ -39,6 +40,14 @@ public final class PortableStackTraces {
   @Replaces(Throwable.class)
   public static void printStackTrace(Throwable exception, PrintWriter writer) {
     ConsoleStream.printStackTrace(createCopy(exception), writer);
+  }
+
+  /** Returns the running thread's stack. As in the JDK, its second frame is that of the caller. */
+  static StackTraceElement[] captureThreadStack() {
+    return Stream.concat(
+            Stream.of(new StackTraceElement("java.lang.Thread", "getStackTrace", null, -1)),
+            Arrays.stream(getStackTrace(new Throwable())))
+        .toArray(StackTraceElement[]::new);
   }
 
   /** The frames below a simulated thread are those of whatever runs the simulation. */
