@@ -4,7 +4,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | open | `HandshakeTest.runsEveryHandshakeAtOnceBecauseOfOpenBug` shows only the suspected cause. `benchmarks/fleet-load` shows the symptom beside other work that oversubscribes the cores four times |
+| [Without sockets, an exception's stack has the checker's frames](exception-stack-shows-the-checker.md) | open | none yet |
+| [Executors on Ratis exceed a worker's 4 GiB, and a few runs become errors](executors-exceed-four-gib.md) | open | `MemoryBudgetTest.fullHeapLeavesUnderOneGibBecauseOfOpenBug` |
+| [A run with several groups and snapshots of 2 GiB reaches the event limit](several-groups-reach-the-event-limit.md) | open | none, since the run has 13 million events; `replay` takes the scenario below |
+| [A few Ratis runs take over ten minutes, so a large night has errors and a late verdict](slow-runs-delay-a-nights-verdict.md) | open | `RunningTaskTest.progressDoesNotRestartRunTimeoutBecauseOfOpenBug` shows only how such a run becomes an error |
+| [A finite loop is slowed until the library's own timeout expires](slowed-loop-expires-a-timeout.md) | open | `LongLoopTest.timeoutDuringASlowedLoopIsAViolationBecauseOfOpenBug` |
 | [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
@@ -22,6 +26,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Restoring one node made the two running voters lost](backup-after-restore-point-makes-majority-lost.md) | fixed | None; the code is [deleted](../restore.md) |
 | [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | None; the code is [deleted](../restore.md) |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
+| [A stall of a bare majority does not say that a node was isolated](bare-majority-stall-hides-its-isolation.md) | fixed | `ClientLevelTest.majorityThatDependsOnOneNodeStalls` |
 | [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
 | [`--restored` is forgotten if the port cannot be bound](bind-failure-forgets-restored-mode.md) | fixed | None; the code is [deleted](../restore.md) |
 | [`--restored --trust-disk` saves nothing if the port cannot be bound](bind-failure-forgets-trusted-restore.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -66,6 +71,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One abandoned disk silently replaces the committed history of the others](compacted-history-replaces-committed-one.md) | fixed | `ConflictingHistoryTest.atMostOneHistoryServes`, the cases without retained entries |
 | [A common comparator made all nodes share an unrelated field](comparator-links-field-with-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm` |
 | [A comparator over an enum's registry reads an empty copy](comparator-reads-empty-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `compareByRegistry` and `sortSetByRegistry` |
+| [`group-returned` is attributed to an unrelated action](completed-deletion-is-blamed-on-the-next-action.md) | fixed | `SeveralGroupsIT.deletionThatIsNotStoredIsNotAttributedToTheNextActionOfAnotherGroup` |
 | [Concatenating the files of a trace discarded its steps](concatenated-files-ignore-steps.md) | fixed | `TraceReadingTest.ordersConcatenatedFilesByStep` |
 | [Two threads that close one channel block the run](concurrent-channel-close-blocks-run.md) | fixed | `RealJvmComparisonTest.awaitsConcurrentCloseOfChannel`; `returnsResultOfRareCall`, with `closeStreamWithChannel` |
 | [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
@@ -138,9 +144,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A killed thread made a run an error](escape-of-killed-thread.md) | fixed | `NodeThreadsTest.escapeOfAThreadThatCaughtItsKillIsIgnored` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | [Any event keeps a busy loop across threads at full speed](events-keep-a-loop-across-threads-at-full-speed.md) | fixed | `LongLoopTest.loopThatEndsPasses`, with `writeWhileWorkersRestart` |
+| [An exception's factory method names the finding](exception-factory-names-the-finding.md) | fixed | `NodeThreadsTest.stallNamesALockOrAnExceptionThatStillHasAnEffect` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
-| [Executors exceed a worker's 4 GiB on Ratis, and the kernel kills some first](executor-keeps-freed-memory.md) | fixed | `FleetTest.executorNearItsLimitReleasesFreedNativeMemory`, `MemoryBudgetTest` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
@@ -159,6 +165,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A failed start replaced saved findings in `previous/`](failed-start-replaces-saved-findings-in-previous.md) | fixed | `OutputReuseIT.refusesAnInputThatAFailedCommandHasReplaced` |
 | [After a trusted start under a fast clock, restores are unordered](fast-clock-disables-restore-order.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
+| [A host that keeps the files of deleted replicas passes](files-of-deleted-replicas-are-unchecked.md) | fixed | `SeveralGroupsTest.defectOfTheHostBreaksARuleInItsGroup` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
 | [A voter that served stale data, or no client, passed](final-reads-reach-one-node.md) | fixed | `ClientLevelTest.finalReadsReachEveryVoter`, `ClientLevelTest.voterMayRefuseClientsUnlessTheTargetPromisesOtherwise` |
 | [A refused write of a new key could take effect unnoticed](final-reads-skip-failed-writes.md) | fixed | `ClientLevelTest.finalReadsFindARefusedWriteOfANewKey` |
@@ -193,6 +200,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The documented restore could discard the newest backup](full-restore-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A future of the JDK hid an `OutOfMemoryError`](future-hides-out-of-memory.md) | fixed | `CaughtExceptionTest.reportsOutOfMemoryErrorThatFutureCatches` |
 | [A gap before the first entry turned off the quorum rule for a term](gap-before-first-entry-disables-quorum.md) | fixed | `SingleGapTest.checksQuorumsAfterAGapBeforeTheFirstEntry` |
+| [The merge gate counted one seed as many variants](gate-counts-one-seed-as-many-variants.md) | fixed | `FindingComparisonTest.variantsWithOneSeedCountOnce` |
 | [The load check ran without the settings that it needs](good-library-fails-load-check.md) | fixed | `GivenSettingsTest.loadCheckNeedsTheLoadSettings` |
 | [The bundled library fails the idle voter-change check in one of a million runs](good-library-stalls-in-idle-voter-change.md) | fixed | `VoterChangeProgressIT.acceptsAbandonedCatchUpOfANodeThatLacksOnlyConfigurationEntries` |
 | [Many good traces with gaps were inconclusive](good-traces-with-gaps-undecided.md) | fixed | `ClientReplyTest.findsASavedChangeBeforeAnEntryThatEveryNodeDropped` |
@@ -201,6 +209,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Rewriting makes a large method exceed 64 KiB](guards-make-method-too-large.md) | fixed | `LargeMethodTest` |
 | [The search crashed nodes with `faults.crashes: 0`](guided-runs-ignore-zero-crashes.md) | fixed | `RequiredRunsTest.zeroCrashesTurnGuidedCrashesOff`, `GivenSettingsTest.noStepHasAFaultWhoseCountIsZero` |
 | [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
+| [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | fixed | `HandshakeTest`, `ConnectionLimitIT` |
 | [A harmless caught exception becomes the cause of a stall](harmless-exception-names-stall.md) | fixed | `NodeThreadsTest.stallNamesNoExceptionAfterWhichItsThreadContinued`, `stallOfReplicationNamesNoExceptionThatAFollowerOutlived` |
 | [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
 | [`HEAD` requests skipped the health check and the token](head-request-skips-health-and-token.md) | fixed | `CoordinatorTest.answersHeadRequestsLikeGet` |
@@ -210,6 +219,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A script whose heartbeats exceeded its bandwidth blamed the bundled library](heartbeats-above-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
 | [`--help` exited with 0 after a write error](help-ignores-write-errors.md) | fixed | `FailureStatusIT.aTextThatCannotBeWrittenIsAnError`, `FleetIT.failsToListRunsAfterWriteError` |
 | [The host's locale and zone reached the library](host-locale-and-zone-leak.md) | fixed | `HostIndependenceTest.jdkUsesFixedLocaleAndZoneWhileTargetIsLoaded` |
+| [A host that opens its replicas in the background gets `group-lost`](host-that-opens-replicas-later-loses-them.md) | fixed | `SeveralGroupsTest.correctHostPasses` |
 | [The page's replay command omitted an edited library](html-replay-omits-edited-library.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
 | [A slow or hung follower exhausted the leader's heap](hung-follower-disk-exhausts-leader-heap.md) | fixed | `BacklogTest` |
 | [A leader whose disk hangs stops applying, and stays the leader](hung-leader-disk-blocks-apply-without-step-down.md) | fixed | `SnapshotWaiterTest` |
@@ -268,6 +278,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A lambda does not initialize its interface](lambda-skips-interface-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm`, with `initializeInterfaceOfLambda` |
 | [A node could not restart in the heap in which it ran](large-segment-prevents-restart.md) | fixed | `BacklogTest.recoveryLoadsNoCompactedEntries`, `LastBatchRecoveryTest.copiesSegmentOfSeveralWindowsIfIndexIsAbsent` |
 | [Values of 1 MB exhausted a worker's heap](large-values-exhaust-the-heap.md) | fixed | `CommandSizesTest.onlyAGeneratedRunLimitsItsLargeValues`, `OperationHeapTest.largeValuesLimitTheThreadCount` |
+| [Generated commands of the largest size go to up to four groups](largest-commands-go-to-four-groups.md) | fixed | `SeveralGroupsIT.generatedCommandsOfAnExactSizeGoToOneGroup` |
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
 | [A stop on a background error of RocksDB was blamed on the library](late-background-error-blamed.md) | fixed | `ExemptionTest.errorThatIsCaughtAgainExemptsAStopInOtherWords` |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
@@ -278,6 +289,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `step`, the end of a file excused a commit that no leader made](leaderless-term-excuses-commit.md) | fixed | `LeadershipEndTest.passesNoCommitInATermWithoutALeader`, `LeadershipEndTest.acceptsACommitPastTheLeadersFileOnlyIfAMessageCanCarryIt` |
 | [The search seldom combines latent damage with a fault cycle](leak-after-damage-seldom-found.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`; `GeneratedFaultsTest` |
 | [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
+| [A legal variant sent a replaced entry](legal-variant-reads-replaced-segment.md) | fixed | none of its own; `mutants/verify` runs a campaign on each legal variant. The violating runs pass on the fixed variant |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
 | [A run that lists the system properties depended on the JVM](listed-properties-depend-on-the-jvm.md) | fixed | `RunIndependenceTest.listedPropertiesDoNotDependOnTheJvm` |
@@ -290,6 +302,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
 | [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [The throttle of the load turns a stalled transfer into a pass](load-throttle-hides-stall.md) | fixed | `ThrottledLoadIT`, `LoadThrottleTest.onlyRepeatedTransfersAtALowerRateMayHideAStall` |
+| [A local Ratis campaign keeps gigabytes of freed memory](local-campaign-keeps-freed-memory.md) | fixed | `DirectMemoryCollectorTest.trimsOnceTheFreedBytesAddUpToMinimumGrowth` |
 | [A correct library with a quota on its log got `no-progress`](log-quota-refusal-is-no-progress.md) | fixed | `MissedBugsIT.acceptsLeaderThatRefusesLargeCommandsUntilASnapshot` |
 | [A log quota that one snapshot request did not free got `no-progress`](log-quota-still-gets-no-progress.md) | fixed | `MissedBugsIT.acceptsQuotaThatCountsEntriesRetainedBehindASnapshot` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
@@ -404,6 +417,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
 | [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.exemptStartFailureDoesNotJudgeTheDisk` |
+| [The release's systemd units do not start, and its adapters have no sources](release-lacks-what-the-manual-cites.md) | fixed | `.ci/release` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
 | [In a full restore, a replaced voter's backup beat the newest one](removed-voter-outvotes-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -419,7 +433,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
 | [With `--add-exports`, every finding was lost as "did not replay"](replay-jvm-lacks-add-exports.md) | fixed | `ReplayJvmOptionsIT` |
 | [A system property reached the search, but not the child JVM](replay-jvm-lacks-system-properties.md) | fixed | `CheckedInputsIT.aSystemPropertyReachesTheChildJvmAndThePrintedCommands`, `BaselineChainIT.aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun` |
+| [`replay --log` prints no log if the run is an error](replay-of-an-error-prints-no-log.md) | fixed | `WorkloadIT.replayOfEscapePrintsLogAndCallers` |
 | [The replay of a repaired finding could take minutes without output](replay-of-repaired-finding-has-no-bound.md) | fixed | `RerunBudgetIT` |
+| [A replica is deleted while an initial voter has yet to start](replica-is-deleted-before-an-initial-voter-starts.md) | fixed | `SeveralGroupsIT.replicaIsNotDeletedWhileAnInitialVoterHasYetToStart` |
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
@@ -474,6 +490,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
 | [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [Several groups turn off checks and settings without a message](several-groups-turn-checks-off-silently.md) | fixed | `SeveralGroupsIT.reportListsWhatSeveralGroupsExclude`, `SeveralGroupsIT.ratisRefusesGrpcWithSeveralGroupsAndNeverDrawsIt` |
 | [The order of a shared map of enum keys could pass](shared-enum-map-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnOrderOfSharedMap` |
 | [A finding named a repair that does not repair it](shifted-schedule-named-as-repair.md) | fixed | `AttributorTest.preemptionThatOnlyShiftsTheScheduleIsNoRepair` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
@@ -498,6 +515,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [A worker with a slow uplink resent one result for ever](slow-upload-never-acknowledged.md) | fixed | `SlowUploadTest.repetitionWaitsForBufferedBody` |
 | [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
+| [A finite chain of handoffs is slowed until the library's own timeout expires](slowed-handoffs-expire-a-timeout.md) | fixed | `LongLoopTest.timeoutDuringSlowedHandoffsIsInconclusive`, `LongLoopTest.failureThatSlowedHandoffsCannotExplainIsAViolation` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
@@ -551,9 +569,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep called a crash point correct whose disk was never recovered](sweep-counts-replaced-disk-as-recovery.md) | fixed | `SweepTotalsTest.crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
 | [The deciding case had a resent request only with some seeds](sweep-misses-other-restart-timings.md) | fixed | `DecidingCaseIT.crashInAResentRequestIsSwept` |
+| [A sweep of a host that restarts without replicas is inconclusive](sweep-of-an-empty-host-is-inconclusive.md) | fixed | `SeveralGroupsIT.sweepOfAHostWithoutReplicasIsComplete` |
 | [A sweep omitted second crashes after the recovery](sweep-omits-second-crashes-after-recovery.md) | fixed | `SweepCompletenessTest.secondCrashReachesAWriteThatOnlyARestartedNodeMakesLater`, `DecidingCaseIT.mutantIsCaughtWithTheRightAnswers` |
 | [A sweep passed a second crash whose disk a step replaced](sweep-passes-second-crash-before-replaced-disk.md) | fixed | `ReplacedDiskSweepIT` |
 | [A sweep passed a workload's bug if a step replaced the crashed disk](sweep-passes-workload-bug-before-replaced-disk.md) | fixed | `ReplacedDiskSweepIT.workloadStateOfAReplacedDiskIsNoPass` |
+| [A sweep skips a second crash that fails only after a short downtime](sweep-recovers-a-minute-late.md) | fixed | `ProbeEnvironmentTest.sweepRecoversASecondCrashAfterItsOwnDowntime` |
 | [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
 | [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
 | [A sweep passed although it checked no recovery](sweep-without-any-recovery-passes.md) | fixed | `SweepTotalsTest.sweepWithOnlyRefusedStartsIsNoPass`, `phaseWithOnlyRefusedStartsIsNoPass` |
@@ -564,6 +584,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--target ./raft` checked the bundled library](target-path-selects-bundled-target.md) | fixed | `TargetBundleTest.neverResolvesAPathToABundledTarget`, `CheckedInputsIT.eachWayToNameABuildAndEachPrintedCommandShowsItsBug` |
 | [Teams with one configuration name share a history of findings](teams-share-one-history.md) | fixed | `FleetSharingTest.keepsHistoriesOfTeamsApart` |
 | [An error at the start of `check` left the earlier `pass` in place](temporary-directory-error-keeps-old-pass.md) | fixed | `OutputReuseIT.aMissingTemporaryDirectoryArchivesTheReportAndKeepsTheInputs` |
+| [A thread's own stack differs between a search and a replay](thread-stack-shows-the-checker.md) | fixed | `ThreadStackTest` |
 | [A throttled SOFAJRaft download of a large command is reported as a stall](throttled-download-of-large-command-is-a-stall.md) | fixed | `ThreadedTargetsIT.throttledDownloadThatOutlastsTheTimeoutIsNoStall` |
 | [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
 | [Two power losses during recovery left a node unable to restart](torn-repair-prevents-restart.md) | fixed | `InterruptedRepairIT` |

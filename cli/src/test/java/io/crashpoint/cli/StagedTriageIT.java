@@ -21,12 +21,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
 
 /** The findings of a large library are first shrunk briefly, announced, and then refined. */
+@Tag("long")
 class StagedTriageIT {
   private static final int PADDING_CLASS_COUNT = 200;
 
