@@ -183,6 +183,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A backup of another cluster from before 0.4.0 was accepted](foreign-backup-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
 | [A foreign name among a replica's files stopped backups, restores and fetches](foreign-file-stops-backups.md) | fixed | `ReplicatedDatabaseTest.ignoresForeignNamesInFileDirectory` |
+| [A missing sync is grouped with another bug whose code it suspects](foreign-suspect-joins-two-bugs.md) | fixed | the same |
 | [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.exemptsASecondVoteOnlyIfTheCandidateMayHaveAPair` |

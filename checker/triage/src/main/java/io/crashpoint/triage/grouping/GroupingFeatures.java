@@ -31,7 +31,9 @@ public record GroupingFeatures(
   }
 
   boolean isRelated(GroupingFeatures other) {
-    if (sharesSuspect(other, 1)) {
+    if (sharesSuspect(other, 1)
+        && (cause.isMissingSync() == other.cause.isMissingSync()
+            || !(hasForeignSuspect() || other.hasForeignSuspect()))) {
       return true;
     }
     if (cause.isMissingSync()
@@ -46,6 +48,15 @@ public record GroupingFeatures(
             || !(cause.isMissingSync() || other.cause.isMissingSync());
     return rule == other.rule
         && (sharesSymptom(other) || (compareSuspects && sharesSuspect(other, SUSPECT_COUNT)));
+  }
+
+  /** In a build with two bugs, the ranking can give a missing sync the suspect of the other. */
+  private boolean hasForeignSuspect() {
+    return cause.isMissingSync()
+        && cause.stacks().stream()
+            .flatMap(stack -> stack.frames().stream())
+            .map(CodeLocation::formatTopLevelMethod)
+            .noneMatch(listMethods(1)::contains);
   }
 
   /** The signature of a crash window may continue after the method of its storage call. */
