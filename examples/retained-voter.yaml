@@ -1,6 +1,7 @@
 # The voters change from A,B,C to A,B,D while the retained voter B is cut off. B then installs a
 # snapshot. The sweep crashes B before every storage call of that install, with every class of
-# lost writes, and again before every storage call from its restart on.
+# lost writes. Before it passes, it crashes B again before every later storage call, after each
+# distinct disk that a first crash leaves.
 version: 1
 sweep: {nodes: B, phase: install, recovery: true}
 runs: 1000000

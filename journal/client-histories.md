@@ -114,3 +114,11 @@ the manual. Four things blocked it:
 
 It then passed `verify-target` with four generated runs. A campaign of 24 runs had no error, and three findings, which I did not read
 against JE's source. One is an acknowledged write that a later read missed. Another is an exception that my adapter should have handled.
+
+A later model tester wrote another adapter of 208 lines against the unpacked release, from the manual and the API's signatures. It had read this section's four obstacles.
+`verify-target` passed at the first attempt. Two campaigns of 300 runs on JDK 25 had no error and no inconclusive run: one with `--strategy random --seed 774401`,
+and one with `--seed 774402`, which took 913 CPU seconds. Neither had a third with commit 5e01b53f and `--seed 774403`.
+
+154, 156 and 172 runs violated, with 21 or 22 findings. The most frequent of the first two campaigns is JE's own: after a power loss, the master still holds the replica's half-open connection,
+and the replica's next start fails in the handshake. The others were not read against JE's source. Some probably come from the adapter, which forms the group under faults.
+One finding showed [a wrong description of a power loss](bugs/half-open-power-loss-reported-as-kill.md).

@@ -22,7 +22,7 @@ The median was not the problem. Two of 204 runs of Ratis took 34 s and 13 s, a f
 | Count the handoffs since a timeout, a message or an event, and pass the count on with each wake-up | Chosen: `HandoffChain`. Only the loop's threads wait. It replaces the node's delay |
 
 A finite chain is slowed too, so a stall that follows is confirmed at processor speed, as for [any long loop](long-loops.md).
-A failure that [follows a timeout](bugs/slowed-handoffs-expire-a-timeout.md) is inconclusive.
+So is [a failure](long-loops.md#a-failure-after-a-slow-loop).
 
 **In callees.** In the second, `StateMachineUpdater.run` looked like a computation and got 40 million units. A unit counts only the loop's own
 body, whose callees had dozens of preemption points. Such a loop now also loses its processor after 2 million points.

@@ -52,7 +52,7 @@ now the narrowest pair of points that differ by 2.5 standard errors.
 The first comparison of branches listed only timers for a stall, since passing runs end before those fire. Passing neighbours of a stall now idle too.
 
 We read the pages of two Ratis races, one Ratis stall and three stalling mutants, knowing the bugs, and tuned on them. Each page shows the
-faulty method or its log lines. No blind reader has scored them.
+faulty method or its log lines. [The audit](audit-of-the-checker.md) has a blind score.
 
 ## The timeline
 

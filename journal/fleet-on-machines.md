@@ -67,4 +67,4 @@ in ten minutes, and were 97.4% busy, with the faults and the drain at the end. T
 | The leader is paused | 4.1 s |
 
 No catch-up delayed a worker here, whereas at a similar size it did [on shared cores](replicated-ledger.md#a-queue-for-handshakes).
-This run had only 28% of a night's tasks, so the goal is not shown for a whole night.
+This run had only 28% of a night's tasks. A [later run with all of them](day.md#a-nights-tasks-on-10000-workers) missed the 5 s in three of six faults.

@@ -29,6 +29,9 @@ after two cold starts has at least that much work for each thread.
 A first pass of leases considers only workers that have the campaign open. Without it, a check below its target takes the night's
 worker while the night takes a cold one.
 
+The doubling has no bound, so on real workers [one slow check blocked all later ones](bugs/slow-check-blocks-later-checks.md). A check now leaves the queue after two minutes.
+A cap on the width was not built, since a few slow checks would still fill the fleet. The cost is that a long check then gets only an equal share: 7 of 198 threads on a [busy day](day.md).
+
 ## Tokens
 
 The client generates a token and sends only its SHA-256. So a repeated request creates no second token, and no coordinator sees the

@@ -22,7 +22,7 @@ If it ends, nothing happened. If its state repeats, it is a finding. Otherwise t
 | | Each loop header passes its local variables on request, and they are hashed with all that they reach | Chosen. It costs one branch an iteration, which tests the sign of the existing counter |
 
 Only iterations of one invocation are compared: each call of a finite inner loop has the same states. The whole heap is hashed only after the 64
-nearest objects have repeated. Loggers and class metadata are left out, because parallel runs change them. The checker's own objects, such as a file
+nearest objects have repeated. Loggers, [metrics](bugs/shared-metrics-hide-a-hang.md) and class metadata are left out, because parallel runs change them. The checker's own objects, such as a file
 channel, contribute their numbers but not their references.
 
 Wrong guess: that comparing is cheap once a loop has had its samples. Each further iteration still made two map lookups, and a finite loop of
@@ -30,6 +30,24 @@ Wrong guess: that comparing is cheap once a loop has had its samples. Each furth
 
 With the verdict safe, a loop that polls or only makes calls keeps its processor for 40 million units instead of 2,000 million. No guess at all
 would be simpler. But 5 million calls of a cursor would then take minutes of virtual time in every run, and change what the run tests.
+
+## A failure after a slow loop
+
+A library may await a slowed loop with its own timeout, and then fail. Unlike a stall, that cannot be undone in the same run.
+
+| Option | Result |
+|---|---|
+| A failure is inconclusive if its thread has just timed out beside a slow loop | Built for chains of handoffs, and replaced. It missed a timeout that one thread passes to another. Beside a thread that always spins, every failure of a timer would be inconclusive |
+| Try each slow loop before any timeout fires | Not built. Every busy wait would pay, in runs that pass too |
+| Try the loops after the failure, with time stopped | Not built. It misses a loop that has ended meanwhile, and cannot tell whether the failure needed the slowing |
+| Execute the run again, and take that verdict | Not built. Any change of timing hides some real races, and stored findings would pass |
+| Execute it again, and use that only as evidence | Chosen: `SlowLoopCheck` |
+
+The second execution equals the first until the loops become slow, gives each a trial, and ends 5 s after the time of the failure. The failure stands unless it
+disappears and some loop ends by its own computation. A wait ends only at the start of a slice, which tells the two apart.
+A shared budget let an endless loop take that of a finite one, so each loop's name now has its own.
+
+The run is then inconclusive, and no pass, because its trace ends in a failure. A failure more than 5 s after the last slow slice gets no second execution.
 
 ## What it costs
 

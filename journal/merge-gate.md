@@ -192,3 +192,7 @@ Variants still keep the seed as often as before, since one of them may show the 
 
 The expected cost was that races, which suit one seed, would be undecided. It did not appear in the one trial: all four findings of `checksum-instance-shared-between-threads` are still introduced,
 one of them only in the last round. The reverted fixes of R1, R6 and R9 on Ratis are too.
+
+## The whole score
+
+[A day on a fleet](day.md#the-blind-score) has the score of 160 new pairs, including Ratis with its history.

@@ -104,3 +104,15 @@ finding kept 105 steps, so only about 12 of 113 variants passed on a good commit
 
 Left as it is: Java serialization writes the simulated class names, and the method of a signature is still a wrapper's if that
 is in the library's own jar.
+
+## Release 0.5.0
+
+A model tester followed the manual in the unpacked release of commit 5e01b53f, on JDK 25. Nothing blocked a task. It had read parts of the checker's source by then.
+
+| Task | Result |
+|---|---|
+| Adapt a library | `examples/ratis-adapter` builds against the release's repository, passes `verify-target`, and finds its unsynced snapshot. The tester's own adapter was [a server's](client-histories.md#berkeley-db-je) |
+| Gate a merge | `merge-check.yaml` with 300 runs gives status 1 and `introduced` for a mutant, and status 0 for `legal/leader-syncs-before-sending` |
+| Check a RocksDB state | The example fails in its first run. With its patch, 200 runs pass and the finding is `fixed` |
+| Explain a finding | Within a minute, `explain` wrote the page of that finding. Its suspects were constructors of the library, although the bug is an option of the workload |
+| Run a replicated fleet | Three coordinators from `fleet init` and one worker ran on loopback with TLS, without systemd. One coordinator was stopped during a campaign, and returned with an empty directory. The campaign passed, its audit was clean, and `fleet init --from` accepted a backup |

@@ -115,3 +115,46 @@ With `--fail-fast` and the seeds 201 to 205, the ratios were 0.74 on Ratis, 1.88
 
 The deciding case became slower. It ran once, on 16 cores for at most 170 s. On SOFAJRaft it made 51,314 runs in 1,575 CPU seconds, against 8,244 in 388,
 and showed one more rule broken. On Kafka only 0.4.0 ended, and on Ratis neither build did. The cause of the further runs was not examined.
+
+## The third round
+
+S6, S14 and S16 were examined after the result above, so **the scored half is no longer blind** on SOFAJRaft. S6 had [a cause](bugs/frequent-site-takes-all-errors.md).
+The first guess, that a mask cancelled its errors, was not needed to explain it. S14 appeared in the first campaign that was looked at, before any change. It and S16 had been missed by chance.
+The deciding case has [its own page](sweep-by-recovered-state.md).
+
+Commits 734ee00f and 5903ae31 ran alternately on an idle machine with 32 cores and JDK 25, in three rounds of eight seeds.
+
+`benchmarks/real-bugs/run PROGRAM --targets ratis sofajraft kafka --seeds 9400 ... 9423 --cap 240 --half scored`
+
+| Measure | 0.4.0 | New | Ratio |
+|---|---|---|---|
+| CPU seconds to a scored bug that either found | 211 | 163 | **0.77**; 0.71 after the first round, 0.76 after the second |
+| Detections of 696 | 318 | 414 | |
+| The tuning half | 174 | 132 | 0.76 |
+| Runs of a campaign | 190 | 301 | 1.58 |
+| Its findings | 16.1 | 23.4 | 1.45 |
+| Findings with at most 15 steps | 78% | 58% | |
+
+| Bug | Seeds of 24: 0.4.0 | New | Ratio |
+|---|---|---|---|
+| S6 | 7 | 19 | 0.57 |
+| S14 | 3 | 6 | 0.89 |
+| S16 | 2 | 1 | 1.01 |
+| [S8](bugs/late-error-sites-are-tried-last.md) | 22 | 24 | 1.34 |
+| K10 | 12 | 8 | 1.29 |
+| K18 | 10 | 5 | 1.27 |
+| R28 | 1 | 0 | 1.04 |
+
+The last three were not examined, and chance can explain each. S32 needs the emulated RocksDB, so 0.4.0 cannot find it. Without it the ratio is about 0.82.
+
+`check --target T --fail-fast` ran on one core with the seeds 9500 to 9523. The figures are CPU seconds of all its processes. The goal of 0.5 was missed.
+
+| Library | 0.4.0: geometric mean, median, maximum | New | Ratio of the means |
+|---|---|---|---|
+| Ratis | 30.8, 24.7, 83 | 16.1, 13.9, 74 | 0.52 |
+| Kafka | 30.6, 25.0, 87 | 25.7, 22.5, 79 | 0.84 |
+| SOFAJRaft | 20.0, 17.6, 112 | 22.9, 19.5, 73 | 1.15 |
+
+Nothing was changed for it. The earlier 1.88 and 1.06 came from five seeds, and one finding that is costly to shrink multiplies a time by four.
+A first finding takes 1 to 20 runs, so little of the time is search that better schedules could save. In two profiles on SOFAJRaft, probes took 23%, the compiler 20%, shrinking 11% and
+locations 7%, without the confirming JVM. No single change there gives a half.

@@ -37,3 +37,5 @@ compared: some sweeps outlasted a limit of 400 seconds on shared cores, and the 
 Since [B recovers slowly in the first profile](bugs/deciding-case-passes-service-during-recovery.md), the deciding case rejects
 `serves-before-recovery-finishes` with each of the seeds 1 to 8, and finds every rule that a reference of 1% finds.
 That sample omits a run with the seed 5 that is known to [break one more rule](bugs/sweep-depends-on-restart-timing.md).
+
+All of this predates [the selection by recovered state](sweep-by-recovered-state.md), which was compared with the sweep before it, and not with this reference.

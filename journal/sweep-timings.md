@@ -47,3 +47,5 @@ Peers send meanwhile, the node's timers fire, and a client calls it.
 
 The test was `serves-before-recovery-finishes` on the deciding case without `slow_down` and without second crashes, with the seeds 1 to 8.
 Release 0.4.0 found it with 2 seeds. The delays found it with all 8, in 31 to 172 runs each.
+
+That key [was replaced](sweep-by-recovered-state.md), because it gave the third-party libraries tens of thousands of runs.

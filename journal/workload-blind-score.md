@@ -36,4 +36,4 @@ These bugs are no longer blind. One campaign each, with seed 2; the blind ones h
 
 `service-stores` passed 5,000 runs. Before the bound on clients, `service-sessions` passed 5,000, and with seed 2 `rocks-wal` passed 4,199 and `rocks-ingest` 4,373.
 On Ratis, `durable-segments`, which has `flushPrefix`, broke no workload rule in 176 runs. 91 of them ended at other findings.
-One of those, `node-failed` in `StateMachineUpdater.stop`, was not traced.
+One of those, `node-failed` in `StateMachineUpdater.stop`, was not traced; [the audit](audit-of-the-checker.md) traced three others with that signature.

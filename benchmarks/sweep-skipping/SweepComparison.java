@@ -107,7 +107,7 @@ public final class SweepComparison {
                 },
                 factory::formatSeed)
             .runSearch(new SearchTaskRunner.Host() {});
-    crashFreeSchedules.forEach(this::runReferenceSweep);
+    crashFreeSchedules.stream().distinct().forEach(this::runReferenceSweep);
     return Map.of(
         "verdict", totals.getVerdict(),
         "rules", rules,

@@ -4,12 +4,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [Without sockets, an exception's stack has the checker's frames](exception-stack-shows-the-checker.md) | open | none yet |
-| [Executors on Ratis exceed a worker's 4 GiB, and a few runs become errors](executors-exceed-four-gib.md) | open | `MemoryBudgetTest.fullHeapLeavesUnderOneGibBecauseOfOpenBug` |
-| [A run with several groups and snapshots of 2 GiB reaches the event limit](several-groups-reach-the-event-limit.md) | open | none, since the run has 13 million events; `replay` takes the scenario below |
-| [A few Ratis runs take over ten minutes, so a large night has errors and a late verdict](slow-runs-delay-a-nights-verdict.md) | open | `RunningTaskTest.progressDoesNotRestartRunTimeoutBecauseOfOpenBug` shows only how such a run becomes an error |
-| [A finite loop is slowed until the library's own timeout expires](slowed-loop-expires-a-timeout.md) | open | `LongLoopTest.timeoutDuringASlowedLoopIsAViolationBecauseOfOpenBug` |
-| [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
+| [A finding names an I/O error that is not its cause](finding-names-the-wrong-io-error.md) | open | none; the sampled findings need a night's configuration, and none has been reduced to a test |
+| [SOFAJRaft's first finding and S8 take longer than in release 0.4.0](late-error-sites-are-tried-last.md) | open | `ErrorChooserTest.lastSiteOfALongRecoveryWaitsForTheOthersBecauseOfOpenBug` |
+| [A Ratis leader that keeps resending its snapshot exhausts a worker's heap](resent-snapshots-exhaust-the-heap.md) | open | `RetainedChunksIT.resentSnapshotsExhaustTheHeapBecauseOfOpenBug` |
+| [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `MajorityAfterChangeIT` is expected to fail for RATIS-2274. `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
@@ -76,6 +74,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Two threads that close one channel block the run](concurrent-channel-close-blocks-run.md) | fixed | `RealJvmComparisonTest.awaitsConcurrentCloseOfChannel`; `returnsResultOfRareCall`, with `closeStreamWithChannel` |
 | [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
 | [Concurrent large requests make the leader run out of heap](concurrent-large-writes-exhaust-heap.md) | fixed | `MemoryLimitIT.answersLargestRequestOnEachConnection`, `HttpConnectionTest.largeRequestWaitsForPermitOrGets503` |
+| [Hundreds of workers that upload findings at once stop the whole fleet](concurrent-uploads-collapse-the-ledger.md) | fixed | `LedgerTest.storesConcurrentUploadsInFewTransactions` |
 | [Simultaneous submissions exhausted a coordinator's heap](concurrent-uploads-exhaust-coordinator-heap.md) | fixed | `CoordinatorTest.refusesUploadsBeyondCapacityButRenewsStoredArtifact` |
 | [The server ignored conditional and range headers on writes](conditional-and-range-headers-ignored.md) | fixed | `HttpConnectionTest.refusesWriteWithUnsupportedHeader` |
 | [A node reported its confirmation before it was durable](confirmed-before-durable.md) | fixed | `LostVoterTest.reportedConfirmationSurvivesCrash` |
@@ -84,10 +83,12 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A scripted `settle_under_load` blamed a library for a conflicting setting](conflicting-load-setting-blames-library.md) | fixed | `LoadSettingsTest.stallWithoutTheLoadSettingsIsNoViolation` |
 | [Reflection found no field in a class of derived constants](constant-class-vanishes-from-reflection.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [`check` gave up without trying the healthy coordinator](contact-timeout-skips-healthy-coordinator.md) | fixed | `CoordinatorTest.triesEveryCoordinatorBeforeGivingUp` |
+| [`explain` called a violation inevitable from the start](continuations-keep-the-draws-of-a-start.md) | fixed | `StartedStepsTest.reseedingChangesTheDrawsOfARecoveringAndOfARestartedNode` |
 | [A coordinator stayed unavailable after the only store member's disk was replaced](coordinator-never-recovers-on-replaced-store.md) | fixed | `HealthTest.recoversAfterLedgerIsReplacedByEmptyDatabase` |
 | [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
 | [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The charges for copies made a large initializer exceed 64 KiB](copy-charges-make-method-too-large.md) | fixed | `WorkloadIT.passesWorkloadWithLargeArrayLiteral` |
+| [A node is blamed for refusing a copy of an earlier cluster's disk](copy-of-a-foreign-disk-must-restart.md) | fixed | `BackupRestoreIT.copyOfAnEarlierClustersDiskMayBeRefusedAgain` |
 | [A copy of a partly rewound member blocked the election](copy-voids-rewind-marker.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
@@ -100,6 +101,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A store member with a corrupt control file was never cloned](damaged-control-file-not-cloned.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`postgres.damaged` was deleted although the clone fitted](damaged-directory-deleted-despite-space.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [After a damaged disk, `validate` reported the good server](damaged-disk-blames-good-server.md) | fixed | `RecordingObserverTest`, `IncarnationEndTest.leavesDamageOfUnknownCauseUndecided` |
+| [One damaged file stops the restore of a whole ledger](damaged-file-stops-ledger-restore.md) | fixed | `LostFilesTest` |
 | [Unread damage on a leader excused its followers](damaged-leader-excuses-follower.md) | fixed | `ClusterRunTest.damageOfTheLeaderExemptsAFollowerOnlyOnceItWasRead` |
 | [A voter change promoted a dead learner, and the group stopped](dead-learner-is-promoted.md) | fixed | `RequestOutcomeTest.changeThatNeedsDeadVotersOrLearnerIsAbandoned` |
 | [The deciding case on jgroups-raft depends on the seed](deciding-case-depends-on-seed-for-jgroups-raft.md) | fixed | `ThreadedTargetsIT.decidesARunInWhichElectStallsJGroupsRaft` |
@@ -116,8 +118,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
 | [Two different outcomes of a rerun counted as duplicates](differing-rerun-counts-as-duplicate.md) | fixed | `TaskDigestTest` |
+| [Targets could not load the caching MD5](digest-package-hidden-from-targets.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` with `computeMd5` |
 | [Full-size Ratis exceeded a worker's memory](direct-buffers-exceed-worker-memory.md) | fixed | `FleetTest.failsOnlyTaskWhoseMemoryOutsideHeapExceedsLimit`, `DirectMemoryCollectorTest` |
 | [An unclosed `Files.list` was never a leak](directory-stream-leak.md) | fixed | `DirectoryStreamTest.holdsADescriptorUntilItIsClosed` |
+| [The discarded draws of a variant are not counted, so a comparison runs far beyond its budget](discarded-draws-are-not-counted.md) | fixed | `RerunBudgetIT.discardedDrawsCountAsWorkOfTheVariants` |
 | [A disk stall in a fault cycle was reported as a leak](disk-stall-in-cycle-reported-as-leak.md) | fixed | `LivenessCheckIT.diskStallInACycleIsNoLeak` |
 | [Below claim level `log`, a second vote after a replaced disk passed](double-vote-after-lost-disk-passes-below-log.md) | fixed | `LostDiskVoteTest.rejectsASecondVoteWithoutALogUnlessALaterEntryMayBeSaved` |
 | [A jar that took over 60 s never arrived](download-restarts-every-minute.md) | fixed | `HttpTransferTest.outlastsTimeoutWhileBytesArrive` |
@@ -125,11 +129,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A workload that uses `DriverManager` does not replay](driver-manager-breaks-replay.md) | fixed | `WorkloadIT.passesWorkloadThatFindsDriverThroughDriverManager` |
 | [A voter change that drops a learner passes](dropped-learner-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [One `DSYNC` write made the whole file durable](dsync-write-syncs-whole-file.md) | fixed | `SynchronousWriteTest.syncsOnlyItsOwnPages` |
+| [With duplicated messages, a library that repeats a rejected append reaches the event limit](duplicates-overflow-a-saturated-link.md) | fixed | `LinkTest.admitsFewDuplicatesWithoutProgressAndNoneWhileSaturated` |
 | [A file copy that spans the stop of a 0.3.0 store is trusted](earlier-store-copy-across-shutdown-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A `check` that cannot run any JVM leaves the earlier `pass` in place](early-jvm-exit-keeps-old-pass.md) | fixed | `FailureStatusIT.aMissingJavaLeavesNoEarlierPass`, `OutputReuseIT.aCheckoutThatDoesNotBuildSupersedesTheReport`, `FailureStatusIT.aJvmThatFailsDuringItsStartLeavesNoEarlierPass` |
 | [The promotion of an unreachable node excuses the stall that it causes](early-promotion-excuses-stall.md) | fixed | `VoterChangeProgressIT.reportsPromotionBeforeCatchUp` |
 | [A snapshot request that succeeds early passes while the log is intact](early-snapshot-acknowledgement-still-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
 | [A wrongly edited history was accepted](edited-history-is-accepted.md) | fixed | `HistoryFileTest.refusesAWrongEdit` |
+| [A progress check takes the entries of endless elections for a download](elections-prolong-a-progress-wait.md) | fixed | `DiskGrowthTest.ignoresLaggingNodeThatAppendsTheEntriesOfNewLeaders` |
 | [Empty snapshots counted towards a full-size run](empty-snapshots-count-as-full-size.md) | fixed | `RunStatisticsTest.onlySnapshotsWithBytesCountTowardsFullSize` |
 | [Enlargement tried only the heaviest profile](enlargement-fails-on-heaviest-profile.md) | fixed | `NightIT.scalingSkipsAProfileThatCannotBeScaled`, `NightIT.scalingWithoutASuitableProfileIsAUsageError` |
 | [A class nested in an enum was shared between nodes](enum-helper-shares-nested-class.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
@@ -146,8 +152,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Any event keeps a busy loop across threads at full speed](events-keep-a-loop-across-threads-at-full-speed.md) | fixed | `LongLoopTest.loopThatEndsPasses`, with `writeWhileWorkersRestart` |
 | [An exception's factory method names the finding](exception-factory-names-the-finding.md) | fixed | `NodeThreadsTest.stallNamesALockOrAnExceptionThatStillHasAnEffect` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
+| [Without sockets, an exception's stack has the checker's frames](exception-stack-shows-the-checker.md) | fixed | `ThreadStackTest` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
+| [Executors on Ratis exceeded a worker's 4 GiB, and a few runs became errors](executors-exceed-four-gib.md) | fixed | `MappedFileTest.readOnlyMappingsHoldNoMemoryWithoutTheirBuffers`, `RelocationTest.relocatedClassesLinkAndHaveNoFinalizer`, `MemoryBudgetTest.fullHeapLeavesRoomForBuffersAndAReplayJvm`, `FleetTest.executorNearItsLimitReturnsItsDeadHeap` |
 | [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
 | [An export of a restored cluster that has never recovered is a `wrong-restore`](export-before-first-recovery-false-alarm.md) | fixed | `BackupRestoreIT.exportOfAClusterThatHasNeverRecoveredHoldsItsBackup` |
@@ -167,9 +175,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A read of a subclass's constant skipped the superclass's initializer](field-read-skips-superclass-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [A host that keeps the files of deleted replicas passes](files-of-deleted-replicas-are-unchecked.md) | fixed | `SeveralGroupsTest.defectOfTheHostBreaksARuleInItsGroup` |
 | [A trace was refused if a file held several nodes, or a node's files overlapped](files-of-one-node-refused.md) | fixed | `TraceReadingTest.mergesTheFilesOfEachNode` |
+| [Full-size runs got no install if the leader retained its log](fill-gets-no-install.md) | fixed | `RatisIT.fillReachesFullSizeAlthoughTheLeaderRetainsItsLogForLaggingVoters`, `ScenarioFactoryTest.fillGetsASpareOfItsOwnUnlessTheProfileSetsTheirCount` |
 | [A voter that served stale data, or no client, passed](final-reads-reach-one-node.md) | fixed | `ClientLevelTest.finalReadsReachEveryVoter`, `ClientLevelTest.voterMayRefuseClientsUnlessTheTargetPromisesOtherwise` |
 | [A refused write of a new key could take effect unnoticed](final-reads-skip-failed-writes.md) | fixed | `ClientLevelTest.finalReadsFindARefusedWriteOfANewKey` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [A finding of several groups keeps a skipped step, and its file is then refused](finding-of-several-groups-cannot-be-read.md) | fixed | `SeveralGroupsTest.skipsGeneratedStepThatSeveralGroupsExclude` |
 | [A finite loop of copies was a hang](finite-copy-loop-hangs-with-simulated-threads.md) | fixed | `SchedulingTest.finiteLoopOfCopiesIsNoHang`, `InterceptionTest.chargesLittleForSmallCopies` |
 | [A finite loop over an object of the JDK was a stall](finite-jdk-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime`, with `bitSet` and `position` |
 | [`fleet runs` crashed on a task that a worker had refused](fleet-runs-crashes-on-refused-task.md) | fixed | `FleetIT.makesNoRunWithSystemPropertyThatCampaignLacks` |
@@ -184,6 +194,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The upgrade to 0.4.0 accepts another cluster's node directory](foreign-directory-without-cluster-id-joins.md) | fixed | `RestoreIT.refusesDirectoryWithoutClusterIdUntilItIsAdopted` |
 | [A foreign name among a replica's files stopped backups, restores and fetches](foreign-file-stops-backups.md) | fixed | `ReplicatedDatabaseTest.ignoresForeignNamesInFileDirectory` |
 | [A missing sync is grouped with another bug whose code it suspects](foreign-suspect-joins-two-bugs.md) | fixed | the same |
+| [After a kill and a power loss, a restore refuses its own files](format-marker-deleted-before-hard-state-is-durable.md) | fixed | `BackupRestoreIT.restoreSucceedsAfterKillAndPowerLoss` |
 | [A former leader never learns that its forwarded change was committed](former-leader-misses-forwarded-change.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A former only voter that the newest backup lists as a learner leads alone](former-only-voter-as-learner-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A former voter set of two excused a second vote in other profiles](former-pair-excuses-double-vote-in-other-profiles.md) | fixed | `LostDiskVoteTest.exemptsASecondVoteOnlyIfTheCandidateMayHaveAPair` |
@@ -194,6 +205,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A listener on the leader's address got the token](forwarded-request-exposes-token.md) | fixed | `LeaderForwarderTest.listenerThatReplacesLeaderGetsNoTokenAndCannotAnswer`, `HttpConnectionTest.requestProofExpiresWithPeerConnection` |
 | [A follower forwarded requests over dead connections](forwarder-reuses-half-open-connections.md) | fixed | `LeaderForwarderTest.idleConnectionIsNotReusedAfterThePeerReconnects` |
 | [Two runs on Ratis 3.1.0 did not replay](freed-direct-buffer-breaks-replay.md) | fixed | `RealJvmComparisonTest.overwritesFreedBuffersWithConstant` |
+| [The default campaign lost S6, because one site took all I/O errors](frequent-site-takes-all-errors.md) | fixed | `ErrorChooserTest.frequentSiteLeavesErrorsForALaterSite` |
 | [One frozen executor held a campaign, or spoiled its verdict](frozen-executor-holds-campaign.md) | fixed | `StalledTasksTest` |
 | [A clone without space and a rewind wait for each other](full-disk-clone-and-rewind-deadlock.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A briefly full disk emptied the primary's `postgresql.conf`](full-disk-empties-primary-configuration.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -210,6 +222,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Rewriting makes a large method exceed 64 KiB](guards-make-method-too-large.md) | fixed | `LargeMethodTest` |
 | [The search crashed nodes with `faults.crashes: 0`](guided-runs-ignore-zero-crashes.md) | fixed | `RequiredRunsTest.zeroCrashesTurnGuidedCrashesOff`, `GivenSettingsTest.noStepHasAFaultWhoseCountIsZero` |
 | [The rest of a `.gz` file was skipped after a damaged member header](gzip-data-after-first-member-skipped.md) | fixed | `TraceReadingTest.refusesDataAfterTheLastReadableGzipMember` |
+| [A power loss that only leaves connections half-open is reported as a process kill](half-open-power-loss-reported-as-kill.md) | fixed | `RaftServerTargetIT.powerLossThatLeavesConnectionsHalfOpenIsNotReportedAsKill` |
 | [TLS handshakes prolong a failover on a machine without spare CPU](handshakes-prolong-failover.md) | fixed | `HandshakeTest`, `ConnectionLimitIT` |
 | [A harmless caught exception becomes the cause of a stall](harmless-exception-names-stall.md) | fixed | `NodeThreadsTest.stallNamesNoExceptionAfterWhichItsThreadContinued`, `stallOfReplicationNamesNoExceptionThatAFollowerOutlived` |
 | [A hash collision and a gap gave `wrong-apply`](hash-collision-in-gap.md) | fixed | `ClientReplyTest.reportsNoCollisionWithACallInAGap` |
@@ -290,6 +303,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Without `step`, the end of a file excused a commit that no leader made](leaderless-term-excuses-commit.md) | fixed | `LeadershipEndTest.passesNoCommitInATermWithoutALeader`, `LeadershipEndTest.acceptsACommitPastTheLeadersFileOnlyIfAMessageCanCarryIt` |
 | [The search seldom combines latent damage with a fault cycle](leak-after-damage-seldom-found.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`; `GeneratedFaultsTest` |
 | [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
+| [A backup of the ledger can lack a file, and its restore is never ready](ledger-backup-lacks-damaged-file.md) | fixed | `ReplicatedDatabaseTest.backupHoldsFileThatIsFoundDamagedMeanwhile`, `LostFilesTest` |
+| [A restore from replicas with a long log fails after 10 s](ledger-restore-times-out-on-long-log.md) | fixed | `LedgerBackupsTest.restoresLogWhoseReplayOutlastsRequestTimeout` |
 | [A legal variant sent a replaced entry](legal-variant-reads-replaced-segment.md) | fixed | none of its own; `mutants/verify` runs a campaign on each legal variant. The violating runs pass on the fixed variant |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
@@ -304,6 +319,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [The throttle of the load turns a stalled transfer into a pass](load-throttle-hides-stall.md) | fixed | `ThrottledLoadIT`, `LoadThrottleTest.onlyRepeatedTransfersAtALowerRateMayHideAStall` |
 | [A local Ratis campaign keeps gigabytes of freed memory](local-campaign-keeps-freed-memory.md) | fixed | `DirectMemoryCollectorTest.trimsOnceTheFreedBytesAddUpToMinimumGrowth` |
+| [The log of a stall lost the lines about its cause](log-of-a-stall-loses-its-cause.md) | fixed | `LibraryLogTest.repeatedMessagesDoNotEvictTheCauseOfAStall` |
 | [A correct library with a quota on its log got `no-progress`](log-quota-refusal-is-no-progress.md) | fixed | `MissedBugsIT.acceptsLeaderThatRefusesLargeCommandsUntilASnapshot` |
 | [A log quota that one snapshot request did not free got `no-progress`](log-quota-still-gets-no-progress.md) | fixed | `MissedBugsIT.acceptsQuotaThatCountsEntriesRetainedBehindASnapshot` |
 | [The leader replicates to a listener that has no `peer-key`](log-sent-to-listener-without-peer-key.md) | fixed | `PeerConnectionsTest`, `LeaderForwarderTest` |
@@ -373,7 +389,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One partial line made `fleet audit` refuse a log for ever](partial-log-line-blocks-audit.md) | fixed | `AcknowledgementTest.readsRecordsAroundOneThatIsCutAnywhere` |
 | [`check` gave up although one worker had recovered](partial-recovery-ends-check.md) | fixed | `WorkerTimeoutTest.expiresOnlyOnceEachRetryingWorkerHasFailedAgain`, `WorkerFailureTest.reportsOldestFaultOfWorkersThatHoldTasks` |
 | [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.scaledShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
-| [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledTimeoutTest.countsSampledTimeButNotAPause` |
+| [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledClockTest.countsSampledTimeButNotAPauseAfterTheLimit` |
 | [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A coordinator that paused in its commit probe blocked all others](paused-probe-blocks-all-coordinators.md) | fixed | `PostgresLedgerCheck.connectsWhileCoordinatorIsPausedInItsProbe` |
 | [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -392,13 +408,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [`replay --print-scenario` exited with 0 after a write error](print-scenario-ignores-write-error.md) | fixed | `FailureStatusIT.printScenarioFailsOnAWriteError` |
 | [A seed passed, but its printed scenario was inconclusive](printed-scenario-requires-optional-fault.md) | fixed | `SimulationTest.printedScenarioKeepsAnAddressedFaultOptional` |
-| [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashFilterTest.recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster` |
+| [A probe recovered at time 0](probe-clock-is-rewound.md) | fixed | `ProbeEnvironmentTest.probeSeesNoClockThatIsEarlierThanItsDisk`, `SecondCrashSelectionTest.recoveryAloneReplacesRunsOnlyIfItAgreesWithTheCluster` |
 | [The cluster did not repeat the second crash of a probe](probe-has-other-random-stream.md) | fixed | `ProbeEnvironmentTest.clusterRepeatsASecondCrashInARecoveryWithRandomCalls` |
 | [A probe passed a workload state that was wrong or behind its flush](probe-ignores-workload-state.md) | fixed | `DurableWorkloadIT.probeJudgesWorkloadState` |
 | [A probe on ZooKeeper is judged by history that was saved after its crash point](probe-is-judged-by-later-history.md) | fixed | `ServerReadBackTest.tellsWhetherOnlyLaterHistoryMakesARecoveryWrong`, `ViolationReviewTest.refutedProbeIsDeferredOnlyIfItNeedsLaterHistory` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
 | [An append request that was queued across a step down raised a false alarm](queued-append-after-step-down-false-alarm.md) | fixed | `SingleGapTest.infersNoLeadershipFromARequestQueuedBeforeAStepDown` |
 | [The default campaign lacked the schedules of three upstream bugs](races-lack-three-schedules.md) | fixed | `FocusedRunTest.racesQueueSeparateWritesOnAStalledNode`, `FocusedRunTest.racesReconnectADeposedLeaderBeforeItsFollowers`, `FocusedRunTest.racesFailASecondNodeDuringAnElection` |
+| [Long campaigns seldom let a node install one joint configuration over another](races-miss-only-one-voter-change.md) | fixed | `FocusedRunTest.racesCutOffANodeInAVoterChangeThatTheOthersRepeat` |
 | [`RandomAccessFile.writeLong` was one atomic call](random-access-file-writes-merged.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
 | [A short campaign passed without a run of a profile of low weight](rare-profile-never-runs.md) | fixed | `RequiredRunsTest.generatedProfileWithASmallWeightIsRun`, `RequiredRunsTest.generatedProfileThatExceedsTheRunCountPreventsAPass` |
 | [The Ratis adapter never sent a command above 32 KiB](ratis-commands-stop-at-32-kib.md) | fixed | `RatisIT.replicatesAndRecoversTheLargestCommand` |
@@ -426,6 +443,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A repeated deletion hides the failed recovery of a half-deleted replica](repeated-deletion-hides-failed-recovery.md) | fixed | `SeveralGroupsIT.requestToARestartedHostFollowsItsRecovery` |
 | [A worker's death near the time limit made a healthy run an error](repeated-task-exceeds-drain-timeout.md) | fixed | `LedgerTest.accountsForEveryStartedTaskAtTimeLimit`, `WorkerFailureTest.repeatsAfterTimeLimitOnlyRunsThatLostWorkerMayHaveMade`, `RunningTaskTest` |
 | [A repeated upload was acknowledged with one copy of its file](repeated-upload-has-one-copy.md) | fixed | `ReplicatedDatabaseTest.repeatedUploadReachesMajorityAgain`, `repeatedTransactionPushesItsFileAgain` |
+| [A stall beside a busy wait that recurs is inconclusive](repeated-waits-exhaust-the-loop-budget.md) | fixed | `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation`, `LongLoopTest.loopThatEndsPasses` |
 | [The repetition of a preempted straggler was stopped early](repetition-inherits-preemption.md) | fixed | `StalledTasksTest.doesNotStopRepetitionOfPreemptedStraggler` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
@@ -437,15 +455,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`replay --log` prints no log if the run is an error](replay-of-an-error-prints-no-log.md) | fixed | `WorkloadIT.replayOfEscapePrintsLogAndCallers` |
 | [The replay of a repaired finding could take minutes without output](replay-of-repaired-finding-has-no-bound.md) | fixed | `RerunBudgetIT` |
 | [A replica is deleted while an initial voter has yet to start](replica-is-deleted-before-an-initial-voter-starts.md) | fixed | `SeveralGroupsIT.replicaIsNotDeletedWhileAnInitialVoterHasYetToStart` |
+| [A replica's `state/ledger.db` is imported as a ledger that never serves](replica-working-copy-is-imported.md) | fixed | `LedgerBackupsTest.refusesWorkingCopyOfReplicaAsLedger` |
 | [Reports named causes that their trials did not show](reports-name-wrong-cause.md) | fixed | `AttributorTest.failedSyncIsTheOneWhoseDataIsNeededEvenAfterARename`, `AttributorTest.lostVoteIsNotBlamedOnAnEffectThatOnlyMakesTheRecoveryThrow`, `AttributorTest.completedShortWriteDoesNotHideAnEarlierError`, `AttributorTest.errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect`, `TrafficLogTest` |
 | [A power loss after `check` left empty reports](reports-not-synced.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A request that raced with `stopNode` threw an exception](request-races-with-shutdown.md) | fixed | `RequestOutcomeTest.requestThatRacesWithShutdownIsUnavailable` |
+| [A thread that rereads a file until a deadline stops virtual time](rereading-loop-stops-virtual-time.md) | fixed | `LongLoopTest.loopThatEndsPasses` |
 | [A plain start right after a full restore discarded the newest backup](restart-after-restore-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A restart of the primary right after a rewind stopped the store](restart-after-rewind-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A plain start before a restored cluster's first commit discarded the newest backup](restarted-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
+| [A restore onto new hosts keeps a certificate that does not name them](restore-keeps-certificate-without-new-hosts.md) | fixed | `FleetInitIT` |
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A restore from a directory that lacks a file succeeds, and its cluster never becomes ready](restore-without-file-is-never-ready.md) | fixed | `LostFilesTest` |
@@ -476,7 +497,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A script with a low bandwidth blamed the bundled library](scripted-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
 | [A scripted `settle_under_load` ran without the load settings](scripted-load-check-lacks-load-settings.md) | fixed | `GivenSettingsTest.scriptedLoadCheckDefaultsToTheLoadSettings` |
 | [A campaign passed without running a script](scripted-profile-never-runs.md) | fixed | `RequiredRunsTest.scriptWithASmallWeightIsRun`, `RequiredRunsTest.scenarioThatExceedsTheRunCountPreventsAPass` |
-| [A sweep skipped second crashes after new promises](second-crash-ignores-new-promises.md) | fixed | `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`, `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise` |
+| [A sweep skipped second crashes after new promises](second-crash-ignores-new-promises.md) | fixed | `SecondCrashSelectionTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`, `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise` |
 | [A probe's second crash blames a replica for what it did after its recovery](second-crash-judges-recovered-replica.md) | fixed | `SeveralGroupsIT.secondCrashOfAProbeDoesNotJudgeWhatARecoveredReplicaDidSince` |
 | [The first JVM moved the baseline that the second one needed](second-jvm-loses-baseline.md) | fixed | `JvmRestartIT.theSecondJvmKeepsADownloadedBaselineInItsOutputDirectory` |
 | [A workload that calls `setSerialFilter` no longer loaded](second-loader-cannot-set-serial-filter.md) | fixed | `WorkloadIT.passesWorkloadThatSetsSerialFilter` |
@@ -491,8 +512,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A deserialization filter rejected simulated collections](serialization-filter-rejects-simulated-collections.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [The server writes a line that `validate` refuses](server-writes-unreadable-line.md) | fixed | `TraceFileTest.leavesGapForEventBeyondLineLimit` |
 | [`setLength` failed on an interrupted thread](set-length-fails-on-interrupted-thread.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
+| [A run with several groups and snapshots of 2 GiB reaches the event limit](several-groups-reach-the-event-limit.md) | fixed | `IdleTimeoutTest` |
 | [Several groups turn off checks and settings without a message](several-groups-turn-checks-off-silently.md) | fixed | `SeveralGroupsIT.reportListsWhatSeveralGroupsExclude`, `SeveralGroupsIT.ratisRefusesGrpcWithSeveralGroupsAndNeverDrawsIt` |
 | [The order of a shared map of enum keys could pass](shared-enum-map-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnOrderOfSharedMap` |
+| [A parallel run made a hang inconclusive](shared-metrics-hide-a-hang.md) | fixed | `StateHasherTest.metricThatAParallelRunChangesIsNoPartOfTheState` |
 | [A finding named a repair that does not repair it](shifted-schedule-named-as-repair.md) | fixed | `AttributorTest.preemptionThatOnlyShiftsTheScheduleIsNoRepair` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
 | [A short isolation of a server with sockets started no catch-up](short-isolation-needs-no-catch-up.md) | fixed | `ConnectionResetsTest.halfOfTheIsolationsBreakTheConnections` |
@@ -506,17 +529,20 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An `acknowledged-index` with one slot stopped the node](single-slot-index-is-refused.md) | fixed | `LastBatchRecoveryTest.enforcesAndConvertsIndexOfVersion1` |
 | [A repetition that skipped a run dropped the later runs of a lost worker](skipped-run-drops-finished-runs.md) | fixed | `WorkerFailureTest.repeatsRunsOfLostWorkerAfterSkippedStep`, `WorkerFailureTest.repeatsRunsOfAttemptThatFailedAfterSkippedStep` |
 | [A run passes although its salted recovery did not run](skipped-salted-recovery-passes.md) | fixed | `SaltedRecoveryIT.recoveryThatCannotBeCheckedIsNoPass` |
+| [One slow merge check takes all threads of its priority, and every later check waits for its end](slow-check-blocks-later-checks.md) | fixed | `FleetSharingTest.letsNoSlowCheckBlockLaterCheck` |
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | fixed | `BacklogTest.followerThatIsSlowerThanTheWritesStopsNone` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
 | [Clients that read no responses blocked every large write](slow-readers-block-large-writes.md) | fixed | `HttpConnectionTest.unreadResponseHoldsNoPermit` |
 | [A slow `openState` is reported as a wrong state](slow-reference-open-is-divergence.md) | fixed | `WorkloadIT.passesWorkloadWhoseOpenOutlastsLivenessBound` |
+| [A few Ratis runs take over ten minutes, so a large night has errors and a late verdict](slow-runs-delay-a-nights-verdict.md) | fixed | `FillMonitorTest`, `StartedStepsTest.aRunCountsOnlyTheRepetitionsOfACycleThatItHasMade`, `ElectionLimitTest`, `WorkBudgetTest.onlyItsReceiversProgressAndTimePayForAChunk`, `VerdictDeadlineIT` |
 | [A slow store nearly stopped the fleet, and looked healthy](slow-store-collapses-fleet.md) | fixed | `SlowLedgerTest`, `WorkerFailureTest.expiresNoWorkerWhoseHeartbeatWaitsInAnotherCoordinator` |
 | [A coordinator aborted its own transfer of a large jar](slow-store-link-aborts-jar-transfer.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [A worker with a slow uplink resent one result for ever](slow-upload-never-acknowledged.md) | fixed | `SlowUploadTest.repetitionWaitsForBufferedBody` |
 | [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
-| [A finite chain of handoffs is slowed until the library's own timeout expires](slowed-handoffs-expire-a-timeout.md) | fixed | `LongLoopTest.timeoutDuringSlowedHandoffsIsInconclusive`, `LongLoopTest.failureThatSlowedHandoffsCannotExplainIsAViolation` |
+| [A finite chain of handoffs is slowed until the library's own timeout expires](slowed-handoffs-expire-a-timeout.md) | fixed | `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation` |
+| [A finite loop is slowed until the library's own timeout expires](slowed-loop-expires-a-timeout.md) | fixed | `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
@@ -568,6 +594,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A member cloned twice after an interrupted rewind of a suspect directory](suspect-marker-survives-discard.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A sweep was inconclusive if a damaged node rightly refused to start](sweep-after-damage-is-inconclusive.md) | fixed | `SweepTotalsTest.exemptRefusalToStartDecidesACrashPoint` |
 | [A sweep called a crash point correct whose disk was never recovered](sweep-counts-replaced-disk-as-recovery.md) | fixed | `SweepTotalsTest.crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt` |
+| [A sweep can omit a second crash that release 0.4.0 tried](sweep-covers-only-pairs.md) | fixed | `FirstCrashSelectionTest.secondCrashAfterOneOfSeveralLeftoversIsFoundInTheSecondPass` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
 | [The deciding case had a resent request only with some seeds](sweep-misses-other-restart-timings.md) | fixed | `DecidingCaseIT.crashInAResentRequestIsSwept` |
 | [A sweep of a host that restarts without replicas is inconclusive](sweep-of-an-empty-host-is-inconclusive.md) | fixed | `SeveralGroupsIT.sweepOfAHostWithoutReplicasIsComplete` |
@@ -587,6 +614,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An error at the start of `check` left the earlier `pass` in place](temporary-directory-error-keeps-old-pass.md) | fixed | `OutputReuseIT.aMissingTemporaryDirectoryArchivesTheReportAndKeepsTheInputs` |
 | [A thread's own stack differs between a search and a replay](thread-stack-shows-the-checker.md) | fixed | `ThreadStackTest` |
 | [A throttled SOFAJRaft download of a large command is reported as a stall](throttled-download-of-large-command-is-a-stall.md) | fixed | `ThreadedTargetsIT.throttledDownloadThatOutlastsTheTimeoutIsNoStall` |
+| [`--time-limit` does not end a run that is busy in a workload's code](time-limit-waits-for-busy-workload.md) | fixed | `VerdictDeadlineIT.aRunThatOutlastsTheDeadlineIsAnErrorWithItsSeed`, `TaskDeadlineTest` |
 | [The model `torn` put garbage into synced bytes](torn-garbage-in-synced-bytes.md) | fixed | `MappedFileTest.garbageSparesTheSyncedBytesOfAStoredPage`, `IoFaultTest.rewriteAfterAFailedSyncExposesNoSyncedByteToGarbage` |
 | [Two power losses during recovery left a node unable to restart](torn-repair-prevents-restart.md) | fixed | `InterruptedRepairIT` |
 | [A torn state file kept a server from starting](torn-state-file-prevents-server-start.md) | fixed | `CopyDetectorTest.tornStateIsNoEvidenceOfACopy`, `CopyDetectorTest.tornPositionContinuesFromTheClock` |
@@ -616,6 +644,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |
 | [A client that does not read its 417 responses exhausts the heap](unread-expect-responses-exhaust-heap.md) | fixed | `HttpConnectionTest.ordersRefusalsAndNeverExecutesTheirBodies`, `checksTokenBeforeExpectationAndSize` |
 | [A cached jar that could not be read was never replaced](unreadable-cached-jar-disables-worker.md) | fixed | `JarCacheTest.replacesJarThatCannotBeRead` |
+| [A replica never replaces a file whose read fails](unreadable-file-is-never-replaced.md) | fixed | `ReplicatedDatabaseTest.replacesUnreadableFile` |
 | [Quorums went unchecked after an entry that no node recorded](unrecorded-entry-disables-quorums.md) | fixed | `HiddenEntryTest` |
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
@@ -667,9 +696,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | limit | None; the case is outside the guarantee |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | limit | `RealJvmComparisonTest.differsFromRealJvmAsDocumented`, with `serializeHashMap` |
 | [A slow leak passes](small-leaks-pass.md) | limit | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly` |
-| [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce` |
+| [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfCallOnceAndEachFirstCrash` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
-| [`--time-limit` does not end a run that is busy in a workload's code](time-limit-waits-for-busy-workload.md) | limit | `SearchTaskRunnerTest.aSlowRunReportsItsProgress` |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
 | [Three ways in which a fleet waits](fleet-stalls.md) | not a bug | `HealthTest.failsOnlyWhileAnotherCoordinatorHoldsSqliteLock`, `FleetTest.startsNoTaskWithoutLedger` |
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExemptsAStallUnlessTheTargetDeclaresProgress` |

@@ -1,8 +1,8 @@
 # Without sockets, an exception's stack has the checker's frames
 
-- State: open
+- State: fixed
 - Found by: reading, after [a related bug](thread-stack-shows-the-checker.md)
-- Test: none yet
+- Test: `ThreadStackTest`
 
 ## Symptom
 
@@ -11,8 +11,8 @@ The campaign would report that as an error, and never as a pass.
 
 ## Cause
 
-Only `SocketRewriter` redirects the methods of `Throwable` to `PortableStackTraces`.
+Only targets with simulated sockets had the methods of `Throwable` redirected to `PortableStackTraces`, and none those of `StackWalker`.
 
 ## Fix
 
-None yet. Every target needs that redirection. The filter must then also cut the frames below a task of an executor.
+Every target has both. The filter also cuts the frames below a task of an executor.

@@ -1,8 +1,8 @@
-# Executors on Ratis exceed a worker's 4 GiB, and a few runs become errors
+# Executors on Ratis exceeded a worker's 4 GiB, and a few runs became errors
 
-- State: open
+- State: fixed
 - Found by: a benchmark
-- Test: `MemoryBudgetTest.fullHeapLeavesUnderOneGibBecauseOfOpenBug`
+- Test: `MappedFileTest.readOnlyMappingsHoldNoMemoryWithoutTheirBuffers`, `RelocationTest.relocatedClassesLinkAndHaveNoFinalizer`, `MemoryBudgetTest.fullHeapLeavesRoomForBuffersAndAReplayJvm`, `FleetTest.executorNearItsLimitReturnsItsDeadHeap`
 
 ## Symptom
 
@@ -11,18 +11,15 @@ Two of the 554,817 runs exceeded the limit in all three attempts, the last in a 
 
 ## Cause
 
-The heap may grow to 2,390 MiB, which leaves 995 MiB for classes, code, direct buffers and a replay JVM. Which of them exceeds it is not measured.
+The disk pinned the memory of every mapped snapshot, and a finalizer kept finished runs. Garbage filled the heap of 2,390 MiB, which left only 995 MiB for those buffers,
+the JVM and a replay JVM.
 
 ## Fix
 
-Partial. At first the kernel killed some executors before their worker did, since the limit left only 250 MiB. glibc kept 300 to 900 MiB of freed buffers,
-even with one arena, and an idle replay JVM counted for three minutes. Above three quarters of its limit, an executor now trims its native heap and stops
-those JVMs (`FleetTest.executorNearItsLimitReleasesFreedNativeMemory`).
+Both references are gone, and the heap is [sized to fit when it is full](../executor-memory.md). Two earlier attempts had treated the symptom:
 
 | Version | Limit | Kills by the worker in a core-hour | By the kernel | Least available memory |
 |---|---|---|---|---|
-| Without the release | 3,588 MiB | 1.5 | 0.5 | 0 on at least five of 36 machines |
-| With it | 3,585 MiB | 0.7 | 0 | 0 on one, which stalled for about 20 s |
-| With it, and 15% reserved | 3,386 MiB | 2.2 | 0 | 53 MiB among 496 |
-
-The last night was twice as long, and so had older JVMs. A heap of half the memory is the next thing to try; `LargeSizeHeapCheck` bounds it from below.
+| Before | 3,588 MiB | 1.5 | 0.5 | 0 on at least five of 36 machines |
+| Near its limit, an executor trims its native heap and stops idle replay JVMs | 3,585 MiB | 0.7 | 0 | 0 on one, which stalled for about 20 s |
+| Also 15% reserved | 3,386 MiB | 2.2 | 0 | 53 MiB among 496 |

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `SampledTimeoutTest.countsSampledTimeButNotAPause`
+- Test: `SampledClockTest.countsSampledTimeButNotAPauseAfterTheLimit`
 
 ## Symptom
 

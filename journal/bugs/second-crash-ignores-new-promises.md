@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester
-- Test: `SecondCrashFilterTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`,
+- Test: `SecondCrashSelectionTest.unchangedDiskGetsARunForEachNewPromiseThatItBreaks`,
   `SweepCompletenessTest.recoveryThatLeavesUnsyncedStateGetsACrashAfterItsNextPromise`
 
 ## Symptom

@@ -16,6 +16,6 @@ computation, and a campaign waits only about a minute after its time limit.
 
 ## Fix
 
-Each storage call or probe restarts the timeout, locally and on a fleet. A slow run thus delays the verdict, up to the limit on one run.
-Each replay of a violation restarts it too; a first version omitted those, so that a slow attribution turned its violation into an error.
-The storage calls within one probe or replay do not count. The original case was not repeated.
+That timeout restarts while the run, its probes or its replays advance, locally and on a fleet. A first version omitted the replays, so that a slow
+attribution turned its violation into an error. Such a run may go on until [the deadline](../verdict-deadline.md), which is at least five minutes
+after the campaign's start. The original case was not repeated.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `LongLoopTest.timeoutDuringSlowedHandoffsIsInconclusive`, `LongLoopTest.failureThatSlowedHandoffsCannotExplainIsAViolation`
+- Test: `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation`
 
 ## Symptom
 
@@ -14,7 +14,5 @@ Such a chain [counts as a busy loop](../cost-of-a-run.md#busy-loops), and takes 
 
 ## Fix
 
-The run is inconclusive, and says why, if a thread fails within a second of a timeout that expired while a slow chain of its node was suspended.
+The failure gets [a second execution](../long-loops.md#a-failure-after-a-slow-loop), and the run is inconclusive.
 A later start of the slowing would only move the threshold, and every endless chain would pay for it.
-
-A failure on another thread, and a loop in one thread, are [still open](slowed-loop-expires-a-timeout.md).

@@ -2,7 +2,7 @@
 
 - State: limit
 - Found by: [a comparison with a reference sweep](../sweep-skipping.md)
-- Test: `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfRecoveryOnce`
+- Test: `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfCallOnceAndEachFirstCrash`
 
 ## Symptom
 

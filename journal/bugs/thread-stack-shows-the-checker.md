@@ -16,4 +16,4 @@ preemption points. The first guesses were the discarded log, the page pool and t
 ## Fix
 
 A thread's stack is filtered like that of an exception. The scenario then has one digest at both depths.
-[A related leak](exception-stack-shows-the-checker.md) remains in targets without sockets.
+[A related leak](exception-stack-shows-the-checker.md) was in targets without sockets.

@@ -1,8 +1,8 @@
 # `--time-limit` does not end a run that is busy in a workload's code
 
-- State: limit
+- State: fixed
 - Found by: an independent model tester
-- Test: `SearchTaskRunnerTest.aSlowRunReportsItsProgress`
+- Test: `VerdictDeadlineIT.aRunThatOutlastsTheDeadlineIsAnErrorWithItsSeed`, `TaskDeadlineTest`
 
 ## Symptom
 
@@ -14,6 +14,5 @@ After the limit, a run is given up only if it makes no storage call for a minute
 
 ## Fix
 
-The number of clients is now bounded, which ends that case. For a slow run in general, each alternative to waiting is a wrong answer.
-An `error` would fail a correct library's night because a slow run began just before the limit. Dropping the run could hide a livelock.
-The wait is bounded by the run's counted budgets, and by 30 minutes.
+The number of clients is now bounded, which ends that case. Any run is [given up as an `error`](../verdict-deadline.md) a minute after the limit,
+but not in a campaign's first five minutes. Dropping the run could hide a livelock.

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a score on upstream bugs](../second-upstream-score.md)
-- Test: `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release
+- Test: `MajorityAfterChangeIT` is expected to fail for RATIS-2274. `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release
 
 ## Symptom
 

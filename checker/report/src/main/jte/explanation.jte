@@ -68,7 +68,7 @@
   <h2>When it became inevitable</h2>
   <p id="inevitable">${explanation.curve().formatSummary()}</p>
   @template.chance(explanation.curve(), explanation.timeline())
-  <p class="note">From each point, the run continues with new delays, losses and commands, and without its later listed preemptions.</p>
+  <p class="note">From each point, the run continues with new delays, losses, commands and random draws of the library, and without its later listed preemptions.</p>
 
   <h2>What led to it</h2>
   <p class="note">An excerpt of <a href="${Explanation.TIMELINE_FILE_NAME}">${Explanation.TIMELINE_FILE_NAME}</a>, which ui.perfetto.dev opens.

@@ -63,6 +63,7 @@ final class FleetInitCommand implements Callable<Integer> {
         Stream.concat(members.stream(), aliases.stream().map(ReplicaConfig.Member::parseMember))
             .map(ReplicaConfig.Member::host)
             .toList();
+    setup.checkCertificate(hosts);
     if (config != null) {
       setup.createReplicas(config, sources);
     }

@@ -104,7 +104,8 @@ final class ReplayCommand implements Callable<Integer> {
 
   @Option(
       names = "--log",
-      description = "Prints the last 20,000 lines that the library logged, to standard error.")
+      description =
+          "Prints the library's log to standard error. Before its last 20,000 lines, repeated ones are omitted.")
   private boolean log;
 
   @Option(names = "--json", description = "Prints one JSON object.")

@@ -1,8 +1,11 @@
 package io.crashpoint.cli;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.fleet.worker.MemoryBudget;
+import io.crashpoint.fleet.worker.TimingLog;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.launcher.ProcessSupervisor;
@@ -60,22 +63,25 @@ final class WorkerCommand implements Callable<Integer> {
       description = "Appends the ledger's answer to each task, for fleet audit.")
   private @Nullable Path acknowledgementLog;
 
+  @Option(
+      names = "--timing-log",
+      paramLabel = "FILE",
+      description = "Appends the times of tasks, runs and requests, for benchmarks/fleet-time.")
+  private @Nullable Path timingLog;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ProcessSupervisor.exitWithSupervisor();
     CoordinatorClient client = coordinators.createClient();
     Files.deleteIfExists(directory.resolve(READY_FILE));
-    // Like availableProcessors, this is the container's limit if there is one.
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long memoryBytes = readMemoryBytes();
     MemoryBudget.checkMemory(memoryBytes);
     List<String> jvmOptions =
-        new ArrayList<>(List.of("-XX:MaxRAMPercentage=" + MemoryBudget.HEAP_PERCENT));
-    if (!(javaOptions + System.getenv("JAVA_OPTS") + System.getenv("JAVA_TOOL_OPTIONS"))
-        .matches("(?s).*\\+Use\\w+GC.*")) {
-      // At its default time ratio, the collector grows the heap to its limit.
-      jvmOptions.addAll(List.of("-XX:+UseParallelGC", "-XX:GCTimeRatio=19"));
-    }
+        new ArrayList<>(
+            MemoryBudget.listHeapOptions(
+                memoryBytes,
+                chooseThreadCount(),
+                javaOptions + System.getenv("JAVA_OPTS") + System.getenv("JAVA_TOOL_OPTIONS")));
     jvmOptions.addAll(ProcessSupervisor.listUserOptions());
     jvmOptions.addAll(javaOptions);
     try (StopSignal stopSignal = new StopSignal()) {
@@ -86,12 +92,22 @@ final class WorkerCommand implements Callable<Integer> {
               memoryBytes,
               CoordinatorOptions.parseDuration("--run-timeout", runTimeout),
               jvmOptions,
-              acknowledgementLog),
+              acknowledgementLog,
+              new TimingLog(timingLog)),
           client,
           this::announceReadiness,
           stopSignal::isReceived);
     }
     return ExitStatus.PASS;
+  }
+
+  /** Returns the container's or the machine's memory, unless -XX:MaxRAM overrides it. */
+  private static long readMemoryBytes() {
+    VMOption maxRam =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAM");
+    return maxRam.getOrigin() == VMOption.Origin.VM_CREATION
+        ? Long.parseLong(maxRam.getValue())
+        : ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   private int chooseThreadCount() {

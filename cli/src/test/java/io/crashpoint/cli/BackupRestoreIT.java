@@ -142,6 +142,23 @@ class BackupRestoreIT {
     assertThat(outcome.violation().message()).contains(testCase.message());
   }
 
+  /** The second attempt finds a hard state whose rename the kill has left unsynced. */
+  @Test
+  void restoreSucceedsAfterKillAndPowerLoss() {
+    for (int killCall = 29; killCall <= 33; killCall++) {
+      for (int lossSeed = 0; lossSeed < 3; lossSeed++) {
+        String script =
+            """
+            disk: {model: portable},
+            steps: [{write: 5}, export, {interrupt_tool: {nodes: A, kind: process-kill, at_call: %s}},
+              {interrupt_tool: {nodes: A, loss: "random:%s", at_call: 2}}, restore]
+            """
+                .formatted(killCall, lossSeed);
+        assertThat(runScript(script).violation()).as(script).isNull();
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -161,6 +178,21 @@ class BackupRestoreIT {
 
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).contains(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{return_old_disk: B}, {copy_disk: B}, {wait: 2s}, {roll_back_disk: B}",
+        "{return_old_disk: B}, {copy_disk: {nodes: B, after_events: 6}}, {wait: 2s}, {roll_back_disk: B}",
+        "{return_old_disk: B}, {wait: 2s}, {lose_disk: {nodes: B, older_copy: true}}"
+      })
+  void copyOfAnEarlierClustersDiskMayBeRefusedAgain(String steps) {
+    RunOutcome outcome =
+        runScript("steps: [{write: 5}, back_up, restore, {write: 3}, " + steps + ", {wait: 2s}]");
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.PASS);
   }
 
   /** The old leader has not yet stepped down in most runs. */

@@ -24,12 +24,14 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The rules that wait for a declaration, and the failures of a state machine. */
+@Tag("long")
 class DeclaredPromisesIT {
   /**
    * {@code script} triggers the bug of {@code patch}, which breaks {@code rule}.

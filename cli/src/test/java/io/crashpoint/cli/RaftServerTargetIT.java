@@ -93,17 +93,7 @@ class RaftServerTargetIT {
   @Tag("long")
   void patchedServerLosesAnAcknowledgedWrite() throws IOException {
     Launcher launcher = new Launcher(directory);
-    String jar =
-        launcher
-            .runProcess(
-                List.of(
-                    Launcher.ROOT.resolve("mutants/build").toString(),
-                    "--target",
-                    "raft-server",
-                    Launcher.ROOT.resolve("mutants/ack-before-log-sync.patch").toString()))
-            .assertStatus(0)
-            .output()
-            .strip();
+    String jar = buildServerMutant(launcher, "ack-before-log-sync");
     Path script =
         launcher.writeFile(
             "script.yaml",
@@ -134,5 +124,39 @@ class RaftServerTargetIT {
     assertThat(result.assertStatus(1).output()).contains("violation[not-linearizable]");
     assertThat(launcher.runCommand("validate", "trace").assertStatus(1).output())
         .contains("not-linearizable");
+  }
+
+  @Test
+  @Tag("long")
+  void powerLossThatLeavesConnectionsHalfOpenIsNotReportedAsKill() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    String jar =
+        buildServerMutant(launcher, "public-reports/server/half-open-connection-blocks-peer");
+    String steps = "steps: [{write: 3}, {wait: 1s}, {crash: {nodes: B, kind: %s, loss: none}}]";
+    Path kill = launcher.writeFile("kill.yaml", steps.formatted("process-kill"));
+    Path powerLoss = launcher.writeFile("power-loss.yaml", steps.formatted("power-loss"));
+    launcher
+        .runCommand("replay", kill, "--target", "raft-server", "--library", jar)
+        .assertStatus(0);
+
+    Launcher.Result result =
+        launcher.runCommand("replay", powerLoss, "--target", "raft-server", "--library", jar);
+
+    assertThat(result.assertStatus(1).output())
+        .contains("power-loss (loss: none) on B", "leaves connections half-open")
+        .doesNotContain("needs no power loss");
+  }
+
+  private static String buildServerMutant(Launcher launcher, String name) throws IOException {
+    return launcher
+        .runProcess(
+            List.of(
+                Launcher.ROOT.resolve("mutants/build").toString(),
+                "--target",
+                "raft-server",
+                Launcher.ROOT.resolve("mutants/" + name + ".patch").toString()))
+        .assertStatus(0)
+        .output()
+        .strip();
   }
 }

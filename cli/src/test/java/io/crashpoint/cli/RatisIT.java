@@ -63,6 +63,20 @@ class RatisIT {
   }
 
   @Test
+  void fillReachesFullSizeAlthoughTheLeaderRetainsItsLogForLaggingVoters() {
+    RunOutcome outcome =
+        ScriptRuns.runScript(
+            BUILD,
+            """
+            snapshot: {bytes: 20MB}, library: {log_purge_upto_snapshot_index: false},
+            steps: [{elect: A}, {write: 1}, {fill: {add_voter: true}}]
+            """);
+
+    assertThat(outcome.statistics().getInstallCount()).isEqualTo(1);
+    assertThat(outcome.fullSize()).isTrue();
+  }
+
+  @Test
   void namesTheCallThatADescriptorLimitFailed() {
     Scenario scenario =
         BUILD.createScenario(

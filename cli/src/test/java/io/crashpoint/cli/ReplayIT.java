@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** -Dcrashpoint.replayJavaHome=DIR replays on another JDK than the one that found the violation. */
+@Tag("long")
 class ReplayIT {
   private static final String OUTPUT = "it's a $(directory)";
   private static final String JAVA_HOME =

@@ -43,7 +43,7 @@ class ReplayJvmPoolIT {
               .traceDigest();
       ShrunkFinding finding =
           new ShrunkFinding(null, "", "", true, text, digest, 0, List.of(), null, null, 0);
-      Callable<Double> confirmation = () -> finding.confirmInFreshJvm(pool);
+      Callable<Double> confirmation = () -> finding.confirmInFreshJvm(pool, () -> false);
 
       for (Future<Double> result :
           threads.invokeAll(Collections.nCopies(THREAD_COUNT, confirmation))) {

@@ -6,9 +6,11 @@ import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.simulator.RunStarts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** The other timings of a repaired finding end at a work budget, and report their progress. */
@@ -40,5 +42,33 @@ class RerunBudgetIT {
   void enoughVariantsShowAFixAlthoughTheBudgetEndsThem() throws Exception {
     assertThat(findRecurrence(800_000)).isEmpty();
     assertThat(progressLines).hasSizeGreaterThan(10).last().asString().contains("100%");
+  }
+
+  /** The spare makes no call after the first fault, so each variant is drawn eight times. */
+  @Test
+  void discardedDrawsCountAsWorkOfTheVariants() throws Exception {
+    String finding =
+        Launcher.CURRENT_VERSION
+            + """
+            finding: {id: repaired, rule: double-vote}
+            scenario_seed: 1
+            cluster: {voters: 3, spares: 1}
+            steps: [{write: 60}]
+            addressed_faults:
+              - {node: A, incarnation: 1, phase: follower, role: log/N.log, call: write, occurrence: 9, kind: process-kill}
+              - {node: D, incarnation: 1, phase: follower, role: log/N.log, call: write, occurrence: 9, kind: process-kill}
+            """;
+    AtomicInteger runCount = new AtomicInteger();
+    try (Build build = ScriptRuns.loadBuild("raft");
+        RunStarts unused = new RunStarts(runCount::incrementAndGet)) {
+      var unusedRecurrence =
+          FindingRerun.findRecurrence(
+              build,
+              ConfigReader.parse("test", finding),
+              new RerunBudget(Long.MAX_VALUE, progressLines::add));
+    }
+
+    // 16 variants of 17 runs are the minimum, and 100 the maximum.
+    assertThat(runCount.get()).isBetween(16 * 17, 60 * 17);
   }
 }

@@ -7,10 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The example workload on RocksDB, whose native methods are emulated. */
+@Tag("long")
 class RocksDbWorkloadIT {
   private static final Path EXAMPLE = Launcher.ROOT.resolve("examples/rocksdb-workload");
 

@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The example with results, queries and retries, and correct and faulty variants of it. */
+@Tag("long")
 class ServiceWorkloadIT {
   private static final WorkloadExample STOCK =
       new WorkloadExample("service-workload", "stock/Stock.java");

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -27,6 +28,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A fleet in this process. It executes tasks in a random order, and passes only bytes between them.
@@ -42,6 +44,8 @@ final class ShuffledHost implements CampaignHost, TaskContext {
   final Set<String> mergedHashes = ConcurrentHashMap.newKeySet();
 
   /** The time limit passes once this many search tasks have run. */
+  Supplier<Duration> clock = () -> Duration.ZERO;
+
   int maxSearchTaskCount = Integer.MAX_VALUE;
 
   Function<TaskOutcome.Completed, List<TaskOutcome>> outcomeMapper = List::of;
@@ -49,6 +53,10 @@ final class ShuffledHost implements CampaignHost, TaskContext {
   ShuffledHost(Path directory, long seed) {
     this.directory = directory;
     random = new Random(seed);
+  }
+
+  Submission getSubmission() {
+    return submission;
   }
 
   StoredTask getLastTask() {
@@ -137,6 +145,11 @@ final class ShuffledHost implements CampaignHost, TaskContext {
   @Override
   public boolean isStopRequested() {
     return false;
+  }
+
+  @Override
+  public Duration getCampaignTime() {
+    return clock.get();
   }
 
   @Override

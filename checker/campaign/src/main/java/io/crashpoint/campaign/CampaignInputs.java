@@ -17,6 +17,7 @@ import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -53,6 +54,22 @@ public record CampaignInputs(
     Provenance provenance,
     Path findingsDirectory) {
   public static final long NO_TIME_LIMIT = Long.MAX_VALUE;
+
+  private static final Duration MIN_LIMIT_WITH_RESERVE = Duration.ofMinutes(10);
+  private static final int RESERVE_DIVISOR = 5;
+  private static final Duration MAX_RESERVE = Duration.ofMinutes(5);
+
+  /**
+   * Returns the time after which the campaign's own search starts no run. A long one reserves the
+   * end of its time limit: among a thousand workers, some are always in a run of several minutes.
+   */
+  public long getSearchLimitNanos() {
+    if (timeLimitNanos == NO_TIME_LIMIT || !config.isOpenEnded() || !refinesFindings()) {
+      return timeLimitNanos;
+    }
+    long excessNanos = Math.max(0, timeLimitNanos - MIN_LIMIT_WITH_RESERVE.toNanos());
+    return timeLimitNanos - Math.min(MAX_RESERVE.toNanos(), excessNanos / RESERVE_DIVISOR);
+  }
 
   /** Returns the campaign's own configuration for index 0, and then each included one. */
   public CampaignConfig getSearchConfig(int searchIndex) {

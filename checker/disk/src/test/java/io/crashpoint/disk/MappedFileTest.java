@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.disk.device.DiskImage;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -102,6 +104,51 @@ class MappedFileTest {
       channel.write(ByteBuffer.wrap(new byte[] {'X'}), 8);
 
       assertThat(retained.get(0)).isEqualTo((byte) 'X');
+    }
+  }
+
+  @Test
+  void readOnlyMappingsHoldNoMemoryWithoutTheirBuffers() throws Exception {
+    int fileBytes = 16 << 20;
+    try (FileChannel channel =
+        FileChannel.open(disk.getPath("g"), StandardOpenOption.CREATE, READ, WRITE)) {
+      channel.write(ByteBuffer.allocate(1), fileBytes);
+      ByteBuffer view = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes);
+      long mappedBytes = getDirectBytes();
+      assertThat(view.get(0)).isZero();
+      view = null;
+
+      // Another thread frees the memory after the collection.
+      for (int count = 0; count < 100 && getDirectBytes() > mappedBytes - fileBytes; count++) {
+        System.gc();
+      }
+
+      assertThat(getDirectBytes()).isLessThanOrEqualTo(mappedBytes - fileBytes);
+    }
+  }
+
+  private static long getDirectBytes() {
+    return ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+        .filter(pool -> pool.getName().equals("direct"))
+        .mapToLong(BufferPoolMXBean::getMemoryUsed)
+        .sum();
+  }
+
+  @Test
+  void collectedMappingIsLoadedAgainForAnotherBuffer() throws IOException {
+    disk.runScript("append g b*8192; fsync g");
+    try (FileChannel channel = FileChannel.open(disk.getPath("g"), READ, WRITE)) {
+      channel.map(FileChannel.MapMode.READ_ONLY, 0, 2 * PAGE_SIZE);
+      System.gc();
+      channel.write(ByteBuffer.wrap(new byte[] {'X'}), PAGE_SIZE);
+
+      ByteBuffer reader = channel.map(FileChannel.MapMode.READ_ONLY, PAGE_SIZE, 2);
+      channel.map(FileChannel.MapMode.READ_WRITE, PAGE_SIZE, 2).put(1, (byte) 'Y');
+      System.gc();
+
+      assertThat(new byte[] {reader.get(0), reader.get(1)}).containsExactly('X', 'Y');
+      assertThat(TestDisk.readFiles(disk.createImage(DiskModel.PROCESS, Loss.NONE)).get("g"))
+          .isEqualTo("b".repeat(PAGE_SIZE) + "XY" + "b".repeat(PAGE_SIZE - 2));
     }
   }
 

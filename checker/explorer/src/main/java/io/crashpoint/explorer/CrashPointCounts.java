@@ -7,9 +7,12 @@ package io.crashpoint.explorer;
  * @param probed crash points at which at least one recovery was checked, by a probe or by a real
  *     crash
  * @param recoveries recoveries that probes executed
- * @param reusedRecoveries probes that reused a recovery of an equal disk
- * @param audited probes of points that the context sampler had skipped
- * @param auditDifferences those of them that gave a new state key or a violation
+ * @param reusedRecoveries probes that reused a recovery of an equal disk; in a sweep, the crashes
+ *     that got no run, which is negative in the run that proposes the omitted first crashes
+ * @param audited probes of points that the context sampler had skipped; in a sweep, the recoveries
+ *     in the cluster that were compared with the recovery alone
+ * @param auditDifferences those of them that gave a new state key or a violation; in a sweep,
+ *     another state
  */
 public record CrashPointCounts(
     long seen,

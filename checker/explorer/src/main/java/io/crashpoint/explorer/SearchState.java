@@ -37,6 +37,11 @@ public final class SearchState {
     return getCount(feature) > 0;
   }
 
+  /** Returns how many distinct features of {@code kind} are known, if each is reported once. */
+  public int countFeatures(Feature.Kind kind) {
+    return snapshot.features().countKeys(kind) + ownFeatures.countKeys(kind);
+  }
+
   /** Returns each signature's run count and example, in the order of their first runs. */
   public List<FindingGroup> listFindingGroups() {
     return List.copyOf(groupsById.values());

@@ -4,6 +4,7 @@ import io.crashpoint.sandbox.runtime.SandboxThread;
 import io.crashpoint.sandbox.threads.SimulationThreads;
 import io.crashpoint.sandbox.threads.UncountedWorkWatch;
 import io.crashpoint.simulator.RunStarts;
+import io.crashpoint.simulator.run.RunProgress;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
@@ -11,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
@@ -57,7 +59,7 @@ public final class WatchedTask<T> extends FutureTask<T> {
 
   /** {@code description} is the subject of an error message, such as "the run of seed S". */
   public WatchedTask(Supplier<String> description, Supplier<T> task) {
-    super(RunStarts.bindListener(task)::get);
+    super(RunProgress.bindListener(RunStarts.bindListener(task))::get);
     this.description = description;
   }
 
@@ -94,6 +96,9 @@ public final class WatchedTask<T> extends FutureTask<T> {
       throw exception.getCause() instanceof RuntimeException cause
           ? cause
           : new IllegalStateException(exception.getCause());
+    } finally {
+      // An abandoned run that still advances would otherwise keep its core and memory for minutes.
+      watched.cancel(/* mayInterruptIfRunning= */ false);
     }
   }
 
@@ -106,7 +111,15 @@ public final class WatchedTask<T> extends FutureTask<T> {
   public void run() {
 
     thread = Thread.currentThread();
-    super.run();
+    try (RunProgress unused = new RunProgress(this::endIfCancelled)) {
+      super.run();
+    }
+  }
+
+  private void endIfCancelled() {
+    if (isCancelled()) {
+      throw new CancellationException("the run was abandoned");
+    }
   }
 
   /**

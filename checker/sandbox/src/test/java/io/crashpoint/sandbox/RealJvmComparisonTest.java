@@ -56,6 +56,7 @@ class RealJvmComparisonTest {
         "useFailedClass",
         "readFilesInParallel",
         "getSerialVersion",
+        "computeMd5",
         "filterCollections",
         "findSystemResource",
         "readFileByUrl",

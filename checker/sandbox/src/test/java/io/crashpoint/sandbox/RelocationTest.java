@@ -31,7 +31,7 @@ import org.objectweb.asm.tree.MethodNode;
 /** A missing replacement would otherwise fail only in the rare schedule that calls it. */
 class RelocationTest {
   @Test
-  void everyCallOfTheRelocatedClassesLinks(@TempDir Path home) throws Exception {
+  void relocatedClassesLinkAndHaveNoFinalizer(@TempDir Path home) throws Exception {
     Path adapter =
         FixtureBundle.writeJar(
             home.resolve("adapter.jar"),
@@ -55,6 +55,7 @@ class RelocationTest {
               .toList();
     }
     Set<String> missing = new TreeSet<>();
+    Set<String> finalizable = new TreeSet<>();
     try (TargetClassLoader loader =
         new TargetClassLoader(
             new TargetBundle("test", List.of(adapter), List.of(), List.of()),
@@ -66,6 +67,14 @@ class RelocationTest {
         ClassNode node = new ClassNode();
         new ClassReader(loader.rewriteClass(name.replace('/', '.'))).accept(node, 0);
         for (MethodNode method : node.methods) {
+          // The JVM ignores a finalizer that only returns.
+          if (method.name.equals("finalize")
+              && Arrays.stream(method.instructions.toArray())
+                      .filter(instruction -> instruction.getOpcode() >= 0)
+                      .count()
+                  > 1) {
+            finalizable.add(name);
+          }
           for (AbstractInsnNode instruction : method.instructions) {
             if (instruction instanceof MethodInsnNode call && !isLinked(call, loader)) {
               missing.add(call.owner + "." + call.name + call.desc);
@@ -76,6 +85,7 @@ class RelocationTest {
     }
     assertThat(names).hasSizeGreaterThan(250);
     assertThat(missing).isEmpty();
+    assertThat(finalizable).isEmpty();
   }
 
   private static boolean isLinked(MethodInsnNode call, ClassLoader loader) throws Exception {

@@ -30,18 +30,21 @@ public record RunOutcome(
     RunStatistics statistics) {
   /** Returns this outcome, but inconclusive for {@code reason} if it is a pass. */
   public RunOutcome rejectPass(String reason) {
-    return verdict != Verdict.PASS
-        ? this
-        : new RunOutcome(
-            Verdict.INCONCLUSIVE,
-            violation,
-            laterViolations,
-            failureSite,
-            failureStack,
-            reason,
-            traceDigest,
-            fullSize,
-            unreachedFaultCount,
-            statistics);
+    return verdict == Verdict.PASS ? withoutVerdict(reason) : this;
+  }
+
+  /** Returns this outcome without its violations, and inconclusive for {@code reason}. */
+  RunOutcome withoutVerdict(String reason) {
+    return new RunOutcome(
+        Verdict.INCONCLUSIVE,
+        null,
+        List.of(),
+        "",
+        List.of(),
+        reason,
+        traceDigest,
+        fullSize,
+        unreachedFaultCount,
+        statistics);
   }
 }

@@ -253,6 +253,18 @@ class SeveralGroupsTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  /** A finding's file has this form. */
+  @Test
+  void skipsGeneratedStepThatSeveralGroupsExclude() {
+    RunOutcome outcome =
+        runScenario(
+            Defect.NONE,
+            "scripted_steps: 0\nsteps: [check_steady_state, {write: 1}]",
+            RunListener.NONE);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
   @Test
   void listsFileLimitsAsExcludedOnlyWithoutTheOwnersOfFiles() {
     List<Profile> profiles =

@@ -182,8 +182,10 @@ final class RequestRecorder {
     if (result == null) {
       merges.put(task, Objects.requireNonNull(completion.merge()));
     } else {
+      // A stopped result with an error may lack a run that was abandoned at the deadline.
       TaskTable.State state =
           completion.lease().failedSteps().isEmpty()
+                  && !(result.stopped() && result.errorCount() > 0)
               ? TaskTable.State.COMPLETED
               : TaskTable.State.PARTIAL;
       getCampaign(task).addResult(task, workerId, state, result);

@@ -34,6 +34,9 @@ final class RunningCampaign {
   /** A campaign with more runs would block the queue of merge checks for too long. */
   private static final long MAX_QUEUED_RUN_COUNT = 50_000;
 
+  /** A run count does not bound the work, so a check leaves that queue after this served time. */
+  private static final long MAX_QUEUED_MILLIS = 120_000;
+
   /** At 24 ms each, these runs take as long as a worker's cold start, 12 s. */
   private static final double RUNS_PER_COLD_START = 500;
 
@@ -115,7 +118,10 @@ final class RunningCampaign {
 
   /** Returns whether it is served in order of arrival among the campaigns of its priority. */
   boolean isMergeCheck() {
-    return priority > 0 && !hasSeries() && schedule.plannedRunCount <= MAX_QUEUED_RUN_COUNT;
+    return priority > 0
+        && !hasSeries()
+        && schedule.plannedRunCount <= MAX_QUEUED_RUN_COUNT
+        && schedule.servedMillis < MAX_QUEUED_MILLIS;
   }
 
   ThreadShares.Request requestThreads(boolean inBackoff) {

@@ -10,12 +10,17 @@ import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** Reads finished tasks. A task's input and result never change once they are stored. */
 public final class TaskTable {
-  private static final int ATTACHMENTS_PER_PAGE = 64;
+  private static final int ATTACHMENTS_PER_QUERY = 64;
+
+  /** A night has about 70,000 attachments, and each page waits for the scheduler's transactions. */
+  private static final int MAX_PAGE_BYTES = 2 << 20;
+
   private static final int DIGESTS_PER_PAGE = 10_000;
 
   /** How a task ended. One with a conflict keeps its first result. */
@@ -117,12 +122,23 @@ public final class TaskTable {
   /** Returns the next attachments that are not empty, in the order of task ids. */
   public List<Attachment> listAttachments(TaskKey previous) {
     return database.runTransaction(
-        transaction ->
-            transaction.queryRows(
-                "SELECT id, attachment FROM finished_task WHERE campaign_id = ? AND id > ? AND length(attachment) > 0 ORDER BY id LIMIT "
-                    + ATTACHMENTS_PER_PAGE,
-                row -> new Attachment(row.getLong(1), row.getBytes(2)),
-                previous.toParameters()));
+        transaction -> {
+          List<Attachment> page = new ArrayList<>();
+          long byteCount = 0;
+          List<Attachment> rows;
+          do {
+            rows =
+                transaction.queryRows(
+                    "SELECT id, attachment FROM finished_task WHERE campaign_id = ? AND id > ? AND length(attachment) > 0 ORDER BY id LIMIT "
+                        + ATTACHMENTS_PER_QUERY,
+                    row -> new Attachment(row.getLong(1), row.getBytes(2)),
+                    previous.campaignId(),
+                    page.isEmpty() ? previous.taskId() : page.get(page.size() - 1).taskId());
+            page.addAll(rows);
+            byteCount += rows.stream().mapToLong(row -> row.content().length).sum();
+          } while (rows.size() == ATTACHMENTS_PER_QUERY && byteCount < MAX_PAGE_BYTES);
+          return page;
+        });
   }
 
   /** Returns the digests of the next tasks with a result, in the order of task ids. */

@@ -65,10 +65,15 @@ final class WorkerSession {
 
   Exchange.Response createResponse(Map<String, RunningCampaign> campaigns, long heartbeatMillis) {
     Map<String, Revision> revisions = new HashMap<>();
+    Map<String, Long> servedMillis = new HashMap<>();
     Stream.concat(request.campaigns().keySet().stream(), leases.stream().map(Lease::campaignId))
         .map(campaigns::get)
         .filter(Objects::nonNull)
-        .forEach(campaign -> revisions.put(campaign.id, campaign.schedule.getRevision()));
+        .forEach(
+            campaign -> {
+              revisions.put(campaign.id, campaign.schedule.getRevision());
+              servedMillis.put(campaign.id, campaign.schedule.servedMillis);
+            });
     return new Exchange.Response(
         outcomes,
         leases,
@@ -76,6 +81,7 @@ final class WorkerSession {
         cancelledTasks,
         overdueTasks,
         revisions,
+        servedMillis,
         heartbeatMillis,
         ignored);
   }

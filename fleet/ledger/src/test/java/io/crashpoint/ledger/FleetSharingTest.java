@@ -51,6 +51,15 @@ final class FleetSharingTest extends LedgerFixture {
   }
 
   @Test
+  void letsNoSlowCheckBlockLaterCheck() {
+    String slow = submitCampaign("slow", 1, null, planRuns(20_000, 0));
+    assertThat(leaseThreads(100)).isEqualTo(Map.of(slow, 100L));
+    advanceTime(125, worker);
+    String later = submitCampaign("later", 1, null, planRuns(200, 0));
+    assertThat(leaseThreads(16)).isEqualTo(Map.of(later, 16L));
+  }
+
+  @Test
   void exceedsWidthAndTeamShareOnIdleThreads() {
     String check = submitForTeam(createTeam(5), "check", 1, planRuns(200, 0));
     assertThat(leaseThreads(100)).isEqualTo(Map.of(check, 100L));

@@ -3,6 +3,7 @@ package io.crashpoint.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.NotDurableException;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
@@ -11,6 +12,7 @@ import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.CompletionOutcome;
 import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.FailedStep;
 import io.crashpoint.task.MergeInput;
 import io.crashpoint.task.TaskOutcome;
@@ -26,6 +28,10 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Phaser;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -254,6 +260,77 @@ class LedgerTest extends LedgerFixture {
     assertThat(getStatus(id).activity()).extracting("workerCount", "fleetSize").containsOnly(1);
     shiftClock(16);
     assertThat(getStatus(id).activity()).extracting("workerCount", "fleetSize").containsOnly(0);
+  }
+
+  @Test
+  void pagesAttachmentsByTheirSize() {
+    String id = submitCampaign(listTasks(300));
+    TestWorker worker = new TestWorker();
+    TaskResult result = new TaskResult(new byte[0], new byte[10_000], 1, false);
+    worker.completeTasks(
+        worker.exchangeTasks(300).leases().stream()
+            .map(lease -> new Completion(lease, result, null, null))
+            .toArray(Completion[]::new));
+    assertThat(ledger.tasks().listAttachments(new TaskKey(id, Long.MIN_VALUE)))
+        .extracting(TaskTable.Attachment::taskId)
+        .containsExactlyElementsOf(LongStream.range(0, 256).boxed().toList());
+    assertThat(ledger.tasks().listAttachments(new TaskKey(id, 255))).hasSize(44);
+  }
+
+  @Test
+  void storesConcurrentUploadsInFewTransactions() throws Exception {
+    int uploadCount = 200;
+    Phaser staged = new Phaser(uploadCount);
+    AtomicInteger transactionCount = new AtomicInteger();
+    ArtifactTable artifacts =
+        new ArtifactTable(
+            new Database() {
+              @Override
+              public String getLockQuery() {
+                return ledger.database().getLockQuery();
+              }
+
+              @Override
+              public void stageValue(String hash, byte[] content) {
+                staged.arrive();
+              }
+
+              @Override
+              public <T> T runTransaction(Work<T> work) {
+                staged.awaitAdvance(0);
+                transactionCount.incrementAndGet();
+                return ledger.database().runTransaction(work);
+              }
+
+              @Override
+              public void close() {}
+            });
+    List<FutureTask<String>> uploads = new ArrayList<>();
+    List<byte[]> contents = new ArrayList<>();
+    for (int index = 0; index < uploadCount; index++) {
+      // Each content is uploaded twice, as after a client's timeout.
+      byte[] content = (checkerId + index / 2).repeat(1_000).getBytes(StandardCharsets.UTF_8);
+      contents.add(content);
+      uploads.add(new FutureTask<>(() -> artifacts.saveArtifact(content)));
+      new Thread(uploads.get(index)).start();
+    }
+    List<String> hashes = new ArrayList<>();
+    for (FutureTask<String> upload : uploads) {
+      hashes.add(upload.get());
+    }
+    assertThat(transactionCount).hasValueBetween(4, uploadCount / 4);
+
+    List<byte[]> page = ledger.artifacts().findArtifactPage(hashes);
+    assertThat(page)
+        .hasSizeBetween(100, uploadCount - 1)
+        .containsExactlyElementsOf(contents.subList(0, page.size()));
+    assertThat(ledger.artifacts().findArtifactPage(hashes.subList(page.size(), uploadCount)))
+        .containsExactlyElementsOf(contents.subList(page.size(), uploadCount));
+    assertThat(
+            ledger
+                .artifacts()
+                .findArtifactPage(List.of(hashes.get(0), "0".repeat(64), hashes.get(2))))
+        .containsExactly(contents.get(0));
   }
 
   @Test

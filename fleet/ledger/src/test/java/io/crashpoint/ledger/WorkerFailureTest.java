@@ -221,6 +221,21 @@ final class WorkerFailureTest extends LedgerFixture {
   }
 
   @Test
+  void mergesLateResultOfTaskThatAbandonedRun() {
+    submitCampaign(listTasks(1));
+    Lease first = worker.leaseTask();
+    advanceTime(16, other);
+    TaskResult abandoned = new TaskResult(new byte[0], new byte[0], 1, true, 3, 1);
+    other.completeTasks(new Completion(other.leaseTask(), abandoned, null, null));
+
+    assertThat(worker.completeTasks(createResult(first, 2)))
+        .containsExactly(CompletionOutcome.IGNORED);
+    worker.runMerge(endCampaign());
+    assertThat(worker.runMerge(endCampaign()).outcomes())
+        .hasExactlyElementsOfTypes(TaskOutcome.Completed.class, TaskOutcome.Late.class);
+  }
+
+  @Test
   void ignoresRepetitionThatSkippedStepOfCompletedTask() {
     submitCampaign(listTasks(1));
     Lease first = worker.leaseTask();

@@ -2,13 +2,17 @@ package io.crashpoint.fleet;
 
 import io.crashpoint.launcher.AtomicFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -18,6 +22,7 @@ final class Certificates {
   private static final String PASSWORD = "temporary";
 
   private static final String ALIAS = "crashpoint";
+  private static final String SUBJECT = "O=Crashpoint";
 
   private Certificates() {}
 
@@ -30,7 +35,7 @@ final class Certificates {
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of("-genkeypair", "-keyalg", "EC", "-groupname", "secp256r1"));
     // The earlier start lets a machine whose clock is behind accept the certificate.
-    command.addAll(List.of("-startdate", "-7d", "-validity", "7300", "-dname", "O=Crashpoint"));
+    command.addAll(List.of("-startdate", "-7d", "-validity", "7300", "-dname", SUBJECT));
     command.addAll(List.of("-alias", ALIAS, "-storetype", "PKCS12", "-storepass", PASSWORD));
     command.addAll(List.of("-keystore", storeFile.toAbsolutePath().toString(), "-ext"));
     command.add(
@@ -51,6 +56,28 @@ final class Certificates {
       throw new IOException("cannot read " + storeFile, exception);
     } finally {
       Files.deleteIfExists(storeFile);
+    }
+  }
+
+  /**
+   * Returns those of {@code hosts} that a certificate of {@link #createCertificate} lacks. For any
+   * other it returns none, since each coordinator may then have its own.
+   */
+  static List<String> listMissingHosts(Path certificateFile, List<String> hosts)
+      throws IOException {
+    try (InputStream input = Files.newInputStream(certificateFile)) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+      if (names == null || !certificate.getIssuerX500Principal().getName().equals(SUBJECT)) {
+        return List.of();
+      }
+      return hosts.stream()
+          .distinct()
+          .filter(host -> names.stream().noneMatch(name -> host.equalsIgnoreCase("" + name.get(1))))
+          .toList();
+    } catch (GeneralSecurityException exception) {
+      throw new IOException("cannot read the PEM certificate " + certificateFile, exception);
     }
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Writes a fleet's secrets and first state, in one subdirectory for each kind of machine. */
@@ -21,6 +22,25 @@ public final class FleetSetup {
   public FleetSetup(Path directory) throws IOException {
     this.directory = directory;
     coordinatorDirectory = PrivateDirectories.createDirectory(directory.resolve("coordinator"));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if a certificate of {@link #createSecrets} exists and
+   * lacks one of {@code hosts}.
+   */
+  public void checkCertificate(List<String> hosts) throws IOException {
+    Path certificateFile = coordinatorDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE);
+    List<String> missingHosts =
+        Files.exists(certificateFile)
+            ? Certificates.listMissingHosts(certificateFile, hosts)
+            : List.of();
+    if (!missingHosts.isEmpty()) {
+      throw new IllegalArgumentException(
+          certificateFile
+              + " is not valid for "
+              + String.join(", ", missingHosts)
+              + "; delete it to generate a new certificate, which all machines and submitters then need");
+    }
   }
 
   /** Creates the tokens and a certificate for {@code hosts}, but keeps those that exist. */
@@ -105,12 +125,7 @@ public final class FleetSetup {
     List<Path> paths = sources.stream().map(Path::of).toList();
     Path path = paths.get(0);
     if (paths.stream().allMatch(Files::isDirectory)) {
-      for (String campaignId : backups.restoreDirectories(paths)) {
-        System.err.println(
-            "warning: campaign "
-                + campaignId
-                + " is not restored, because no --from directory has one of its files");
-      }
+      reportOmittedCampaigns(backups.restoreDirectories(paths));
     } else if (paths.size() > 1 || !Files.isRegularFile(path)) {
       throw new IllegalArgumentException(
           "--from must be one existing file, one jdbc:postgresql: URL, or existing directories");
@@ -119,7 +134,16 @@ public final class FleetSetup {
     } else if (path.toString().endsWith(".db")) {
       backups.importDatabase("jdbc:sqlite:" + path.toUri());
     } else {
-      backups.restoreArchive(path);
+      reportOmittedCampaigns(backups.restoreArchive(path));
+    }
+  }
+
+  private static void reportOmittedCampaigns(Set<String> campaignIds) {
+    for (String campaignId : campaignIds) {
+      System.err.println(
+          "warning: campaign "
+              + campaignId
+              + " is not restored, because no --from source has an intact copy of one of its files");
     }
   }
 }

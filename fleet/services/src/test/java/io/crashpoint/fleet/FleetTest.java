@@ -8,6 +8,8 @@ import io.crashpoint.fleet.client.LedgerAudit;
 import io.crashpoint.fleet.coordinator.Coordinator;
 import io.crashpoint.fleet.coordinator.CoordinatorSettings;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.worker.MemoryBudget;
+import io.crashpoint.fleet.worker.TimingLog;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.ledger.Ledger;
@@ -117,6 +119,27 @@ final class FleetTest {
             "2 in step exit: the executor JVM ended with exit status 42 (3 also means out of memory); see the worker's log",
             "3 in step hang: the executor JVM did not finish the run within 4 s",
             "4");
+  }
+
+  @Test
+  void tellsRunningTaskTheTimeOfItsCampaign() throws Exception {
+    startWorker(1, Duration.ofSeconds(30));
+
+    assertThat(readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks("outlast"))))
+        .containsExactly("0");
+  }
+
+  @Test
+  void logsTimesOfTasksStepsAndRequests() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    String id = host.submitCampaign(SyntheticCampaign.listTasks("exit"));
+    readOutcomes(id);
+    stopWorkers();
+    assertThat(Files.readString(directory.resolve("worker0/timing")))
+        .contains("\tTASK_START\t" + id + "\t0\t1\n", "\tSTEP\t0\tstep exit\n")
+        .contains("\tTASK_END\t0\tthe executor JVM ended with exit status 42")
+        .containsPattern("\\d{13}\tTRANSFER\tREAD_MERGE_INPUT\t\\d+\t\\d+\n")
+        .containsPattern("\tEXCHANGE\t\\d+\t1\t[01]\t\\d+\ttrue\n");
   }
 
   @Test
@@ -276,6 +299,18 @@ final class FleetTest {
   }
 
   @Test
+  void executorNearItsLimitReturnsItsDeadHeap() throws Exception {
+    memoryBytes = 1_100 << 20;
+    Stream<String> options = MemoryBudget.listHeapOptions(4L << 30, 1, "").stream();
+    startWorker(
+        1,
+        Duration.ofSeconds(20),
+        Stream.concat(options, Stream.of("-Xmx1200m", "-XX:MaxRAM=4g")).toArray(String[]::new));
+    assertThat(readOutcomes(host.submitCampaign(SyntheticCampaign.listTasks("discard"))))
+        .containsExactly("0");
+  }
+
+  @Test
   void executesNoTaskWithJarsOfAnotherBuild() throws Exception {
     startWorker(1, Duration.ofMinutes(1));
     readExecutorPid();
@@ -383,7 +418,8 @@ final class FleetTest {
             runTimeout,
             Stream.concat(Stream.of("-Xmx512m", "-XX:TieredStopAtLevel=1"), Stream.of(jvmOptions))
                 .toList(),
-            log);
+            log,
+            new TimingLog(workerDirectory.resolve("timing")));
     workers.execute(
         () -> {
           try {

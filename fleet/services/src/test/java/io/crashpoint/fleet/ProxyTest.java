@@ -8,6 +8,7 @@ import io.crashpoint.fleet.client.FleetHost;
 import io.crashpoint.fleet.coordinator.Coordinator;
 import io.crashpoint.fleet.coordinator.CoordinatorSettings;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.fleet.worker.TimingLog;
 import io.crashpoint.fleet.worker.Worker;
 import io.crashpoint.fleet.worker.WorkerSettings;
 import io.crashpoint.ledger.Ledger;
@@ -64,7 +65,8 @@ final class ProxyTest {
               4L << 30,
               Duration.ofMinutes(1),
               List.of("-Xmx512m", "-XX:TieredStopAtLevel=1"),
-              null);
+              null,
+              new TimingLog(null));
       FutureTask<Boolean> worker =
           new FutureTask<>(
               () -> {

@@ -27,10 +27,10 @@ import java.util.stream.IntStream;
 
 /**
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
- * "hang", "allocate" heap, "allocate direct" memory, "fragment" it until it is released, "exit
- * once" unless that step has failed, print the "pid" or the "property" test.mode, "wait FILE" until
- * FILE is deleted, "fault once FILE" before that wait, or copy the artifact with a given hash. Its
- * state is a line for each outcome.
+ * "hang", "outlast" two seconds of its campaign's time, "allocate" or "discard" heap, "allocate
+ * direct" memory, "fragment" it until it is released, "exit once" unless that step has failed,
+ * print the "pid" or the "property" test.mode, "wait FILE" until FILE is deleted, "fault once FILE"
+ * before that wait, or copy the artifact with a given hash. Its state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   private static final int MAX_TRIMMED_MIB = 300;
@@ -91,6 +91,19 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     }
   }
 
+  private static void waitForCampaignTime(TaskContext context) throws InterruptedException {
+    while (context.getCampaignTime().toSeconds() < 2) {
+      Thread.sleep(100);
+    }
+  }
+
+  private static void sleepUntilStopped(int durationMillis, TaskContext context)
+      throws InterruptedException {
+    for (int millis = 0; millis < durationMillis && !context.isStopRequested(); millis += 10) {
+      Thread.sleep(10);
+    }
+  }
+
   static byte[] encodeText(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
@@ -107,6 +120,13 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     }
     buffers.clear();
     System.gc();
+  }
+
+  /** Only the direct buffer takes the executor near its limit, when the heap is already dead. */
+  private static void discardHeap() {
+    LIVE_BUFFERS.add(ByteBuffer.allocate(500 << 20));
+    LIVE_BUFFERS.clear();
+    LIVE_BUFFERS.add(ByteBuffer.allocateDirect(130 << 20));
   }
 
   private static void waitUntilTrimmed() throws IOException, InterruptedException {
@@ -150,20 +170,21 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
         } else if (input.equals("fragment")) {
           fragmentNativeHeap();
           waitUntilTrimmed();
+        } else if (input.equals("discard")) {
+          discardHeap();
+          waitUntilTrimmed();
         } else if (input.equals("pid")) {
           attachment = encodeText(ProcessHandle.current().pid() + "\n");
         } else if (input.equals("property")) {
           attachment = encodeText(System.getProperty("test.mode", "unset"));
+        } else if (input.equals("outlast")) {
+          waitForCampaignTime(context);
         } else if (input.equals("hang")) {
           Thread.sleep(Long.MAX_VALUE);
         } else if (input.length() == 64) {
           attachment = Files.readAllBytes(artifacts.locateArtifact(input));
         } else {
-          for (int millis = 0;
-              millis < Integer.parseInt(input) && !context.isStopRequested();
-              millis += 10) {
-            Thread.sleep(10);
-          }
+          sleepUntilStopped(Integer.parseInt(input), context);
         }
         return new TaskResult(new byte[0], attachment, task.id(), context.isStopRequested());
       }

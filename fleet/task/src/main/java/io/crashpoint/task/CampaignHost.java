@@ -2,6 +2,8 @@ package io.crashpoint.task;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** Takes a campaign from its submission to its outcome: this process, or a fleet. */
@@ -21,6 +23,15 @@ public interface CampaignHost extends ArtifactStore {
   /** Writes the attachments of all completed tasks to {@code output}, in the order of task ids. */
   void copyAttachments(String campaignId, OutputStream output)
       throws IOException, InterruptedException;
+
+  /** Returns the content of each of {@code hashes}, in their order. */
+  default List<byte[]> readArtifacts(List<String> hashes) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
+    for (String hash : hashes) {
+      contents.add(readArtifact(hash));
+    }
+    return contents;
+  }
 
   /** Records that a client has the outcome, so that the campaign may be pruned. */
   void markReported(String campaignId) throws IOException, InterruptedException;

@@ -1,6 +1,7 @@
 package io.crashpoint.task;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 
 /** What a running task learns from its host, and tells it. Any thread may call it. */
@@ -31,6 +32,11 @@ public interface TaskContext {
 
   /** Reports that the current step advances, which restarts its timeout after the time limit. */
   default void reportProgress() {}
+
+  /** Returns the time that the campaign has used of its time limit, or beyond it. */
+  default Duration getCampaignTime() {
+    return Duration.ZERO;
+  }
 
   /** Called once before each run of a search; returns false if the task should end instead. */
   default boolean requestNextRun() {

@@ -203,7 +203,7 @@ public final class Explainer {
         () -> found.get() != null,
         () -> {
           long number = startedCount.getAndIncrement();
-          Scenario variant = ScenarioVariants.drawScenario(build, file, number);
+          Scenario variant = ScenarioVariants.drawScenario(build, file, number).scenario();
           // The listed switches of another build may name no point of this one.
           Settings unfiltered =
               variant

@@ -12,10 +12,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -62,13 +65,16 @@ public final class ReplayJvmPool implements AutoCloseable {
   }
 
   /** Repeats the replay if its JVM ends without a result, as after a kill or a long pause. */
-  Result replayFile(Path file) throws IOException {
+  Result replayFile(Path file, BooleanSupplier overdue) throws IOException {
     jvmPermits.acquireUninterruptibly();
     try {
       for (int attempt = 1; ; attempt++) {
         try {
-          return attemptReplay(file);
+          return attemptReplay(file, overdue);
         } catch (IOException exception) {
+          if (overdue.getAsBoolean()) {
+            throw new CancellationException("the replay outlasted the time limit");
+          }
           if (attempt == MAX_ATTEMPT_COUNT) {
             throw exception;
           }
@@ -79,7 +85,7 @@ public final class ReplayJvmPool implements AutoCloseable {
     }
   }
 
-  private Result attemptReplay(Path file) throws IOException {
+  private Result attemptReplay(Path file, BooleanSupplier overdue) throws IOException {
     IdleJvm jvm = idleJvms.poll();
     if (jvm == null || !jvm.process().isAlive()) {
       jvm = new IdleJvm(startProcess(), 0);
@@ -89,6 +95,7 @@ public final class ReplayJvmPool implements AutoCloseable {
         CompletableFuture.runAsync(
             process::destroyForcibly,
             CompletableFuture.delayedExecutor(REPLAY_TIMEOUT_MINUTES, TimeUnit.MINUTES));
+    stopWhenOverdue(process, overdue, timeout);
     try {
       FreshReplay.writeRequest(process.getOutputStream(), file, build.target());
       String[] fields = readResult(process.inputReader(StandardCharsets.UTF_8)).split(" ", 2);
@@ -100,6 +107,20 @@ public final class ReplayJvmPool implements AutoCloseable {
       throw exception;
     } finally {
       timeout.cancel(false);
+    }
+  }
+
+  /** Polls {@code overdue} until {@code replayEnd} is done. */
+  private static void stopWhenOverdue(
+      Process process, BooleanSupplier overdue, Future<?> replayEnd) {
+    if (replayEnd.isDone()) {
+      return;
+    }
+    if (overdue.getAsBoolean()) {
+      process.destroyForcibly();
+    } else {
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS)
+          .execute(() -> stopWhenOverdue(process, overdue, replayEnd));
     }
   }
 

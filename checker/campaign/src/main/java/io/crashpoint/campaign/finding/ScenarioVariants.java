@@ -38,12 +38,16 @@ public final class ScenarioVariants {
   /** Events, plus one for every 500 snapshot bytes, that a variant may execute on average. */
   private static final long MEAN_WORK = 10_000;
 
+  /** A variant, and the runs of the draws that were discarded before it. */
+  public record Draw(Scenario scenario, int discardedRunCount) {}
+
   private final int maxVariantCount;
   private final RecordedScenario recorded;
   private final RandomStream random;
 
   private int variantCount;
   private int passedCount;
+  private int discardedRunCount;
   private long work;
   private @Nullable String undecidedStall;
 
@@ -61,18 +65,20 @@ public final class ScenarioVariants {
    * Returns variant {@code number} of {@code finding}. On another build it has the same seed, and
    * its faults are at the calls of that build.
    */
-  public static Scenario drawScenario(Build build, CampaignConfig finding, long number) {
+  public static Draw drawScenario(Build build, CampaignConfig finding, long number) {
     RecordedScenario recorded = new RecordedScenario(build, finding, "variant");
     ScenarioVariants variants = new ScenarioVariants(recorded, 1, number + 1);
-    return recorded
-        .createScenario(runWatched(() -> variants.drawVariant(MAX_DRAW_COUNT)))
-        .withOptionalFaults(index -> true);
+    Schedule schedule = runWatched(() -> variants.drawVariant(MAX_DRAW_COUNT));
+    return new Draw(
+        recorded.createScenario(schedule).withOptionalFaults(index -> true),
+        variants.discardedRunCount);
   }
 
   /** Runs variants until one satisfies {@code condition}, and returns whether one does. */
   boolean runUntil(BiPredicate<Schedule, RunOutcome> condition) {
     while (variantCount
         < (work < MEAN_WORK * maxVariantCount ? maxVariantCount : MIN_VARIANT_COUNT)) {
+      discardedRunCount = 0;
       Schedule schedule = runWatched(() -> drawVariant(MAX_DRAW_COUNT));
       // Another seed changes what the fault steps reach, as an added fault does.
       Scenario variant = recorded.createScenario(schedule).withOptionalFaults(index -> true);
@@ -85,7 +91,9 @@ public final class ScenarioVariants {
         undecidedStall = outcome.statistics().getUndecidedStall();
       }
       passedCount += outcome.verdict() == Verdict.PASS ? 1 : 0;
-      work += (variant.faults().size() + 1) * measureWork(variant, outcome.statistics());
+      work +=
+          (discardedRunCount + variant.faults().size() + 1)
+              * measureWork(variant, outcome.statistics());
     }
     return false;
   }
@@ -138,6 +146,7 @@ public final class ScenarioVariants {
               .filter(point -> error == null || error.isApplicableTo(point.address().call()))
               .toList();
       if (points.isEmpty() && !faults.isEmpty() && drawCount > 1) {
+        discardedRunCount += faults.size() + 1;
         return drawVariant(drawCount - 1);
       }
       faults.add(points.isEmpty() ? fault : drawFault(points, fault));

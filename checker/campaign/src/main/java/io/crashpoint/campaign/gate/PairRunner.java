@@ -126,12 +126,17 @@ public final class PairRunner {
   }
 
   /** Each variant has its faults at the storage calls of its own build. */
-  private void runPair(Scenario newVariant, Scenario oldVariant) {
+  private void runPair(ScenarioVariants.Draw newDraw, ScenarioVariants.Draw oldDraw) {
+    Scenario newVariant = newDraw.scenario();
+    Scenario oldVariant = oldDraw.scenario();
     Trial onNew = runTrial(newBuild, newVariant);
     onNew.causes().forEach(cause -> newCountsById.merge(cause.id(), 1, Integer::sum));
     boolean shown = onNew.hasFinding(findingId);
     Long digest = shown ? onNew.outcome().traceDigest() : null;
     Trial onOld = runOnOld(oldVariant, digest);
+    work +=
+        newDraw.discardedRunCount() * onNew.outcome().statistics().getWork()
+            + oldDraw.discardedRunCount() * onOld.outcome().statistics().getWork();
     onOld.causes().forEach(cause -> oldCountsById.merge(cause.id(), 1, Integer::sum));
     if (symptomIds.contains(FindingId.compute(onOld.outcome()))) {
       onOld.causes().forEach(cause -> similarIds.add(cause.id()));
@@ -216,13 +221,17 @@ public final class PairRunner {
   }
 
   /** The preemptions that shrinking kept suit one seed, so every second variant has all. */
-  private static Scenario drawVariant(Build build, CampaignConfig finding, long number) {
-    Scenario variant = ScenarioVariants.drawScenario(build, finding, number);
+  private static ScenarioVariants.Draw drawVariant(
+      Build build, CampaignConfig finding, long number) {
+    ScenarioVariants.Draw draw = ScenarioVariants.drawScenario(build, finding, number);
+    Scenario variant = draw.scenario();
     Setting<SwitchFilter> kept = EnvironmentSettings.KEPT_SWITCHES;
     return number % 2 == 0
-        ? variant
-        : variant.withSettings(
-            variant.settings().withValue(kept, Settings.SIMPLEST.getValue(kept)));
+        ? draw
+        : new ScenarioVariants.Draw(
+            variant.withSettings(
+                variant.settings().withValue(kept, Settings.SIMPLEST.getValue(kept))),
+            draw.discardedRunCount());
   }
 
   private CampaignConfig parseForOld(String text) {

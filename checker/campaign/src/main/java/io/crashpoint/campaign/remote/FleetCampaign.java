@@ -27,7 +27,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -95,7 +97,7 @@ public final class FleetCampaign {
                 .toList(),
             labels,
             Objects.requireNonNullElse(priority, mergeCheck ? 1 : 0),
-            timeLimit,
+            timeLimit == null ? null : Duration.ofNanos(inputs.getSearchLimitNanos()),
             IntStream.rangeClosed(0, inputs.includes().size())
                 .mapToLong(
                     index -> HeapEstimate.estimateRun(inputs.getSearchConfig(index)).runBytes())
@@ -118,7 +120,10 @@ public final class FleetCampaign {
     downloadRuns(host, campaignId, output, runCount);
     Map<String, String> hashes = new TreeMap<>(outcome.files());
     for (Map<String, String> batch : OutputDirectory.removeFindingBatches(hashes)) {
-      output.writeBatch(ParallelTransfers.transferValues(batch, host::readArtifact));
+      Iterator<byte[]> contents = host.readArtifacts(List.copyOf(batch.values())).iterator();
+      Map<String, byte[]> findingFiles = new TreeMap<>();
+      batch.keySet().forEach(name -> findingFiles.put(name, contents.next()));
+      output.writeBatch(findingFiles);
     }
     Map<String, byte[]> files = ParallelTransfers.transferValues(hashes, host::readArtifact);
     Path findings = OutputDirectory.locateFindings(output.getPath());

@@ -99,7 +99,7 @@ public final class FleetTaskRunner implements TaskRunner {
   @Override
   public TaskResult runTask(Task task, TaskContext context)
       throws IOException, InterruptedException {
-    // The worker ends a run that outlasts the time limit, together with its JVM.
+    // The worker ends a run that is stalled after the time limit, together with its JVM.
     CampaignTaskExecutor.Execution execution =
         executor.executeTask(decodeTask(codec, task), context, () -> false);
     if (hasErrors(execution.output())) {
@@ -114,7 +114,8 @@ public final class FleetTaskRunner implements TaskRunner {
         output,
         compressLines(execution.runLines()),
         digest,
-        searched.summary().end() == SearchSummary.End.STOPPED,
+        searched.summary().end() == SearchSummary.End.STOPPED
+            || searched.summary().end() == SearchSummary.End.BLOCKED,
         searched.summary().totals().getCompletedCount(),
         searched.summary().totals().getRunCount(Verdict.ERROR));
   }
@@ -224,6 +225,9 @@ public final class FleetTaskRunner implements TaskRunner {
       } else {
         state.addDifference("two executions of task " + task.id() + " had different digests");
       }
+    }
+    if (input.searchEnded()) {
+      tasks.addAll(state.startLaterStages(inputs));
     }
     if (input.drained()
         && tasks.stream().allMatch(task -> input.searchEnded() && task.task().isMainSearch())) {

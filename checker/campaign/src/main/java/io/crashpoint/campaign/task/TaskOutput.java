@@ -30,6 +30,11 @@ public sealed interface TaskOutput {
   /** Has a message for each repeated run that differed. */
   record Repeated(List<String> differences) implements TaskOutput {}
 
+  /** A task that was given up to keep the campaign's deadline. */
+  record Overdue() implements TaskOutput {
+    static final String MESSAGE = "its replays outlasted the time limit";
+  }
+
   /** Any task without a result; {@code step} is "RUN_ID SEED" of the run in progress, or empty. */
   record Failed(String message, String step) implements TaskOutput {
     SearchSummary createSummary(SearchTask task) {

@@ -128,6 +128,18 @@ class TriageStateTest {
   }
 
   @Test
+  void overdueRefinementKeepsItsFindingWithoutAnError() throws IOException {
+    addFinding("finding", Rule.NO_PROGRESS, true);
+    NumberedTask task = startRefinements(0, true).get(0);
+
+    triage.addShrinkOutput(task.id(), "finding", new TaskOutput.Overdue());
+
+    assertThat(triage.findConfirmed("finding").brief()).isNotNull();
+    assertThat(triage.listFailures()).isEmpty();
+    assertThat(triage.isIdle()).isTrue();
+  }
+
+  @Test
   void failedRefinementIsAnErrorThatKeepsItsFinding() throws IOException {
     addFinding("finding", Rule.NO_PROGRESS, true);
     NumberedTask task = startRefinements(0, true).get(0);

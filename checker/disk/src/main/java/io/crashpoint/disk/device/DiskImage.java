@@ -1,6 +1,7 @@
 package io.crashpoint.disk.device;
 
 import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.state.Observation;
 import io.crashpoint.disk.internal.state.VolumeState;
 import java.util.List;
@@ -25,7 +26,12 @@ public final class DiskImage {
 
   /** Like {@link #getFingerprint}, but it reads every file, and so is valid between runs. */
   public long hashContent() {
-    return state.hashContent();
+    return Hashes.combineHashes(state.getFingerprint(), state.hashFiles());
+  }
+
+  /** Returns a hash of the names, permissions and bytes, whichever calls wrote or synced them. */
+  public long hashFiles() {
+    return state.hashFiles();
   }
 
   /**

@@ -12,11 +12,14 @@ import java.util.Set;
 /**
  * The newest snapshot of a search, and the features that arrived after it. Every worker copies each
  * snapshot, so its size and the number of snapshots are bounded: it takes only the first keys of
- * each kind, and is renewed when the runs have grown by half, or a signature is new.
+ * each kind, and is renewed when the runs have grown by half, or the signatures by 1/64.
  */
 final class SharedFeatures {
   static final int MAX_KEYS_PER_KIND = 1 << 14;
   static final int MAX_KEYS_PER_TASK = 512;
+
+  /** A snapshot holds every signature, so one for each new signature would take quadratic space. */
+  private static final int SIGNATURE_GROWTH_DIVISOR = 64;
 
   private static final Set<Feature.Kind> SEPARATELY_REPORTED_KINDS =
       Set.of(Feature.Kind.LIBRARY_SITE, Feature.Kind.CORPUS_COVERAGE, Feature.Kind.EVENT_SEQUENCE);
@@ -72,8 +75,9 @@ final class SharedFeatures {
   /** Returns the snapshot for a task that is planned after {@code totals}. */
   SearchSnapshot getSnapshot(CampaignTotals totals) {
     List<FindingGroup> groups = totals.getFindingGroups();
+    int knownCount = snapshot.findingGroups().size();
     if (2 * totals.getCompletedCount() > 3 * snapshot.runCount()
-        || groups.size() > snapshot.findingGroups().size()) {
+        || groups.size() > knownCount + knownCount / SIGNATURE_GROWTH_DIVISOR) {
       snapshot =
           new SearchSnapshot(
               snapshot.features().computeSum(laterFeatures),

@@ -15,17 +15,33 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fails one call of each site at which the campaign has not, and many at the sites whose error the
- * library survives.
+ * library survives. If there are many of those, each run takes a few: errors at the most frequent
+ * one would stop the cluster before it reaches any other.
  */
 final class ErrorChooser implements FaultPolicy {
   private static final int MAX_ERROR_COUNT = 40;
 
+  /** A run takes about this many of the sites whose error the library survives. */
+  private static final int SURVIVED_SITES_PER_RUN = 3;
+
   private final KnownFeatures features;
   private final ErrorTracker tracker;
   private final RandomStream random;
+  private final long siteSeed;
+  private final int siteGroupCount;
   private int errorCount;
 
-  ErrorChooser(KnownFeatures features, ErrorTracker tracker, RandomStream random) {
+  /**
+   * {@code siteSeed} selects this run's share of the campaign's {@code survivedSiteCount} sites.
+   */
+  ErrorChooser(
+      KnownFeatures features,
+      ErrorTracker tracker,
+      RandomStream random,
+      long siteSeed,
+      int survivedSiteCount) {
+    this.siteSeed = siteSeed;
+    siteGroupCount = Math.max(1, survivedSiteCount / SURVIVED_SITES_PER_RUN);
     this.features = features;
     this.tracker = tracker;
     this.random = random;
@@ -45,7 +61,9 @@ final class ErrorChooser implements FaultPolicy {
     // One call site reads headers, records and the end of each file, and may treat them
     // differently.
     long readNumber = address.call() == CallKind.READ ? address.occurrence() : 0;
-    if (!tracker.isSurvived(site)
+    boolean repeated =
+        tracker.isSurvived(site) && Digests.combine(siteSeed, site) % siteGroupCount == 0;
+    if (!repeated
         && !features.addFeature(
             new Feature(
                 Feature.Kind.IO_ERROR_SITE,

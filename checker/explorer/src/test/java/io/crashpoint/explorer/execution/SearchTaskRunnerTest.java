@@ -9,9 +9,10 @@ import io.crashpoint.explorer.TestTargets;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.ConfigReader;
-import io.crashpoint.simulator.RunStarts;
+import io.crashpoint.simulator.run.EventQueue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,35 @@ class SearchTaskRunnerTest {
       Thread.yield();
     }
     return null;
+  }
+
+  private static void runQueuedAction() {
+    EventQueue queue = new EventQueue();
+    queue.scheduleAfter(1, () -> {});
+    queue.advanceTime(1);
+  }
+
+  @Test
+  @Timeout(60)
+  void anOverdueRunThatStillAdvancesIsAnErrorAndReleasesItsThread() {
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    CampaignTotals totals =
+        runSearch(
+            () -> {
+              overdue.set(true);
+              try {
+                while (!neverCompleted.isDone()) {
+                  runQueuedAction();
+                }
+                return null;
+              } finally {
+                ended.complete(true);
+              }
+            });
+
+    assertThat(totals.getRunCount(Verdict.PASS)).isEqualTo(3);
+    assertThat(totals.getVerdict()).isEqualTo(Verdict.ERROR);
+    assertThat(ended).succeedsWithin(Duration.ofSeconds(30));
   }
 
   @Test
@@ -222,7 +252,7 @@ class SearchTaskRunnerTest {
         (run, state, seed) -> {
           while (!reported.get() && !neverCompleted.isDone()) {
             if (replaying) {
-              RunStarts.reportStart();
+              runQueuedAction();
             } else {
               seed.recordProgress();
             }

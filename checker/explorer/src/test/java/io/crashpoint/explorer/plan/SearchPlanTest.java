@@ -18,11 +18,14 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.triage.finding.FindingGroup;
+import io.crashpoint.triage.finding.RunFinding;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -237,6 +240,22 @@ class SearchPlanTest {
     assertThat(plan.getTotals().getRecoveredStateCount())
         .isBetween(stateCount * 95 / 100, stateCount * 105 / 100);
     assertThat(plan.getTotals().getGrowth().size()).isLessThan(200);
+  }
+
+  @Test
+  void renewsSnapshotForEachEarlySignatureAndRarelyForLaterOnes() {
+    SharedFeatures features = new SharedFeatures();
+    CampaignTotals totals = new CampaignTotals();
+    Set<Integer> snapshotSizes = new TreeSet<>();
+    for (int count = 1; count <= 2_000; count++) {
+      RunFinding finding =
+          new RunFinding("id" + count, "signature", "symptom", null, "seed", 0, 1, List.of());
+      totals.addFindingGroup(finding.id(), FindingGroup.create(finding, count, "default"));
+      int size = features.getSnapshot(totals).findingGroups().size();
+      assertThat(size).isBetween(count - count / 64, count);
+      snapshotSizes.add(size);
+    }
+    assertThat(snapshotSizes).hasSizeLessThan(300);
   }
 
   @Test

@@ -39,12 +39,12 @@ class ExhaustiveStrategyTest {
 
   private static List<CorpusCandidate> listCrashes(RunResult result) {
     return result.corpusCandidates().stream()
-        .filter(candidate -> !candidate.isRecoveryDelay())
+        .filter(candidate -> candidate.fault().effect().kind().isCrash())
         .toList();
   }
 
   private static List<CallAddress> listAddresses(RunResult result) {
-    assertThat(listCrashes(result)).isNotEmpty().allMatch(CorpusCandidate::isRequired);
+    assertThat(listCrashes(result)).isNotEmpty();
     return listCrashes(result).stream().map(candidate -> candidate.fault().address()).toList();
   }
 
@@ -70,8 +70,9 @@ class ExhaustiveStrategyTest {
 
   @Test
   void aSampleIsAProperSubsetOfTheSweep() {
-    List<CallAddress> all = listAddresses(CORRECT, "sweep: {nodes: all}");
-    assertThat(listAddresses(CORRECT, "sweep: {nodes: all, sample_percent: 30}"))
+    List<CallAddress> all = listAddresses(CORRECT, "sweep: {nodes: all, audit_percent: 100}");
+    assertThat(
+            listAddresses(CORRECT, "sweep: {nodes: all, sample_percent: 30, audit_percent: 100}"))
         .isSubsetOf(all)
         .hasSizeLessThan(all.size() / 2);
   }
@@ -111,10 +112,11 @@ class ExhaustiveStrategyTest {
   }
 
   @Test
-  void sweepDelaysEachKindOfRecoveryOnce() {
+  void sweepDelaysEachKindOfCallOnceAndEachFirstCrash() {
     String config = "runs: 100000\nsweep: {nodes: B, phase: follower}" + STEPS;
     RunExecutor executor = createExecutor(CORRECT, config);
     List<RunTask> delayedRuns = new ArrayList<>();
+    List<Fault> firstCrashes = new ArrayList<>();
 
     CampaignTotals totals =
         TestResults.runSearch(
@@ -123,24 +125,34 @@ class ExhaustiveStrategyTest {
               List<Fault> faults = task.schedule().faults();
               if (faults.size() == 2 && faults.get(1).effect().kind() == FaultKind.SLOW_CALL) {
                 delayedRuns.add(task);
+              } else {
+                firstCrashes.addAll(faults);
               }
               return executor.executeRun(task, new SearchState());
             });
 
     assertThat(totals.getVerdict()).isEqualTo(Verdict.PASS);
-    assertThat(delayedRuns).map(RunTask::originClassHash).isNotEmpty().doesNotHaveDuplicates();
     assertThat(delayedRuns)
-        .map(run -> run.schedule().faults().get(1).address())
-        .allMatch(address -> address.incarnation() == 2 && address.phase() == Phase.RECOVERY);
+        .map(RunTask::originClassHash)
+        .filteredOn(key -> key != 1) // The key of every required run.
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+    assertThat(delayedRuns).map(run -> run.schedule().faults().get(0)).containsAll(firstCrashes);
+    assertThat(delayedRuns)
+        .map(run -> run.schedule().faults().stream().map(Fault::address).toList())
+        .allMatch(
+            addresses ->
+                addresses.get(1).incarnation() == addresses.get(0).incarnation() + 1
+                    && addresses.get(1).phase() == Phase.RECOVERY);
   }
 
   @Test
-  void onlyTheFirstCrashThatLeavesADiskGetsSecondCrashes() {
+  void firstCrashThatAddsNoPropertyToItsStateGetsNoSecondCrashes() {
     RunExecutor executor =
         createExecutor(CORRECT, "sweep: {nodes: B, phase: follower, recovery: true}" + STEPS);
     CorpusCandidate repeat =
         executeFirstRun(executor).corpusCandidates().stream()
-            .filter(candidate -> candidate.stateKey().equals(CorpusCandidate.REPEATED_DISK))
+            .filter(candidate -> candidate.stateKey().equals(CorpusCandidate.SINGLE_CRASH))
             .findFirst()
             .orElseThrow();
     Schedule crashed = Schedule.createFresh(0, 1).withFault(repeat.fault(), null);
@@ -151,16 +163,16 @@ class ExhaustiveStrategyTest {
 
     assertThat(repeat.isRequired()).isTrue();
     assertThat(result.recovery().data()).isEqualTo(Answer.CORRECT);
-    assertThat(result.crashPoints().recoveries()).isZero();
-    assertThat(result.crashPoints().reusedRecoveries()).as("skipped second crashes").isPositive();
+    assertThat(result.crashPoints().recoveries()).as("its own, as an audit").isOne();
+    assertThat(listCrashes(result)).isEmpty();
   }
 
   @Test
   void secondCrashThatLeavesOtherBytesInEqualFilesGetsARun() {
     assertThat(countSecondCrashRuns(0))
         .as("only the audited crash is in the recovery")
-        .isEqualTo(Map.of(Phase.RECOVERY, 1L, Phase.FOLLOWER, 12L));
-    assertThat(countSecondCrashRuns(1)).isEqualTo(Map.of(Phase.RECOVERY, 4L, Phase.FOLLOWER, 12L));
+        .isEqualTo(Map.of(Phase.RECOVERY, 1L, Phase.FOLLOWER, 9L));
+    assertThat(countSecondCrashRuns(1)).isEqualTo(Map.of(Phase.RECOVERY, 4L, Phase.FOLLOWER, 9L));
   }
 
   @Test

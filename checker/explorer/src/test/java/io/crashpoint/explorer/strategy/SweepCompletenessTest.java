@@ -78,7 +78,7 @@ class SweepCompletenessTest {
   @Test
   void installSweepIncludesTheCallsThatFollowThePhase() {
     String config =
-        "sweep: {nodes: B, phase: install}\nsteps: [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}, {write: 3}, {wait: 10s}%s]";
+        "sweep: {nodes: B, phase: install, audit_percent: 100}\nsteps: [{elect: A}, {isolate: B}, {write: 20}, {snapshot: A}, {heal: B}, {catch_up: B}, {write: 3}, {wait: 10s}%s]";
     List<Fault> faults = listFaults(createExecutor(CORRECT, config.formatted("")));
 
     assertThat(faults)
@@ -170,6 +170,7 @@ class SweepCompletenessTest {
 
   private static List<Fault> listFaults(RunExecutor executor) {
     return executeFirstRun(executor).corpusCandidates().stream()
+        .filter(candidate -> !candidate.stateKey().equals(CorpusCandidate.FULL_AUDIT))
         .map(CorpusCandidate::fault)
         .toList();
   }

@@ -11,28 +11,34 @@ import java.util.List;
 
 /**
  * What the crashes of one run require of a disk. It follows from what they lost, not from their
- * kind: a power loss that loses nothing requires only a process kill.
+ * kind: a power loss that loses nothing, and ends no connection, requires only a process kill.
  *
  * @param model {@link DiskModel#PROCESS} if no crash lost anything
  * @param declaredStore whether a loss hit the journal of a {@link DeclaredStore}, which says
  *     nothing about a real file system
+ * @param halfOpenConnections whether a power loss left connections half-open
  */
-public record DiskRequirement(DiskModel model, CrashRequirement crash, boolean declaredStore) {
+public record DiskRequirement(
+    DiskModel model, CrashRequirement crash, boolean declaredStore, boolean halfOpenConnections) {
   static final DiskRequirement NONE =
-      new DiskRequirement(DiskModel.PROCESS, CrashRequirement.PROCESS_KILL, false);
+      new DiskRequirement(DiskModel.PROCESS, CrashRequirement.PROCESS_KILL, false, false);
 
   /** Returns the requirement of a run that also has {@code evidence}. */
   DiskRequirement addFault(FaultEvidence evidence) {
     InjectedFault fault = evidence.fault();
     CrashRequirement added = evidence.classifyLoss();
+    boolean halfOpen = halfOpenConnections || fault.halfOpenConnections();
     if (added == CrashRequirement.PROCESS_KILL) {
-      return this;
+      return new DiskRequirement(model, crash, declaredStore, halfOpen);
     }
     boolean hasJournal =
         fault.disk().listFiles().stream()
             .anyMatch(file -> file.path().equals(DeclaredStore.FILE_NAME));
     return new DiskRequirement(
-        fault.model(), added.compareTo(crash) > 0 ? added : crash, declaredStore || hasJournal);
+        fault.model(),
+        added.compareTo(crash) > 0 ? added : crash,
+        declaredStore || hasJournal,
+        halfOpen);
   }
 
   /**
@@ -63,7 +69,10 @@ public record DiskRequirement(DiskModel model, CrashRequirement crash, boolean d
     boolean tornPage = crash == CrashRequirement.TORN_PAGE;
     return name
         + switch (model) {
-          case PROCESS -> "needs no power loss, so it happens on any file system";
+          case PROCESS ->
+              halfOpenConnections
+                  ? "the power loss drops no stored data, so it happens on any file system; unlike a process kill, it leaves connections half-open"
+                  : "needs no power loss, so it happens on any file system";
           case LINUX ->
               tornPage
                   ? "a power loss stores part of a 4 KiB page, which drives allow but which was not measured on ext4 or XFS"

@@ -59,8 +59,9 @@ public record FaultEvidence(
   }
 
   /** Such a power loss equals a process kill, which is what the finding's disk model says. */
-  private boolean isLosslessPowerLoss() {
+  private boolean isEquivalentToKill() {
     return fault.effect().kind() == FaultKind.POWER_LOSS
+        && !fault.halfOpenConnections()
         && classifyLoss() == CrashRequirement.PROCESS_KILL;
   }
 
@@ -71,7 +72,7 @@ public record FaultEvidence(
   /** Returns a phrase such as "power-loss (loss: all) on B, phase install". */
   public String formatFault() {
     CallAddress address = fault.address();
-    return (isLosslessPowerLoss() ? "process-kill" : fault.effect().toString())
+    return (isEquivalentToKill() ? "process-kill" : fault.effect().toString())
         + " on "
         + NodeSet.formatNode(fault.node())
         + (address == null

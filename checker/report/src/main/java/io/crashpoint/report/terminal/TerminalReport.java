@@ -1,5 +1,6 @@
 package io.crashpoint.report.terminal;
 
+import io.crashpoint.explorer.CrashPointCounts;
 import io.crashpoint.explorer.plan.CampaignTotals;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.CampaignReport;
@@ -11,7 +12,6 @@ import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.ReportedGroup;
 import io.crashpoint.report.WorkList;
 import io.crashpoint.scenario.config.CoverageGoal;
-import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.coverage.CoverageTable;
@@ -97,14 +97,22 @@ public final class TerminalReport {
             + (report.campaign().config().getStrategy() == Strategy.RECOVERED_STATE
                 ? "; " + Formats.formatCount(totals.getRecoveredStateCount(), "recovered state")
                 : ""));
-    if (report.campaign().config().isEnabled(Option.SWEEP_RECOVERY)) {
+    if (report.campaign().config().isSweep()) {
+      CrashPointCounts counts = totals.getCrashPoints();
       lines.add(
           formatLine(
-              "second crash",
-              Formats.formatNumber(totals.getCrashPoints().recoveries())
-                  + " recovered, "
-                  + Formats.formatNumber(totals.getCrashPoints().reusedRecoveries())
-                  + " skipped because their disk repeats"));
+              "crashes",
+              "%s recovered alone, %s not run because their outcome repeats"
+                  .formatted(
+                      Formats.formatNumber(counts.recoveries()),
+                      Formats.formatNumber(counts.reusedRecoveries()))));
+      lines.add(
+          formatLine(
+              "audit",
+              "%s of %s recoveries in the cluster differed from the recovery alone"
+                  .formatted(
+                      Formats.formatNumber(counts.auditDifferences()),
+                      Formats.formatNumber(counts.audited()))));
     }
     return lines;
   }

@@ -182,10 +182,8 @@ public final class ViolationText {
     }
     result.appendList(
         "preempted",
-        evidence.outcome().statistics().getThreadSwitches().stream()
-            .map(ThreadSwitch::formatSwitch)
-            .toList(),
-        MAX_SWITCH_COUNT);
+        formatSwitches(evidence.outcome().statistics().getThreadSwitches(), violation.node()),
+        MAX_SWITCH_COUNT + 1);
     result.appendAnswer("data", violation.data(), violation.expectedData(), violation.actualData());
     result.appendAnswer(
         "voters", violation.voters(), violation.expectedVoters(), violation.actualVoters());
@@ -235,6 +233,21 @@ public final class ViolationText {
     if (answer != Answer.CORRECT && !(expected.isEmpty() && actual.isEmpty())) {
       appendField("  expected", expected).appendField("  actual", actual);
     }
+  }
+
+  /** Of many switches, it returns the last ones of {@code node}; the first are in its start. */
+  static List<String> formatSwitches(List<ThreadSwitch> switches, int node) {
+    if (switches.size() <= MAX_SWITCH_COUNT) {
+      return switches.stream().map(ThreadSwitch::formatSwitch).toList();
+    }
+    List<ThreadSwitch> own = switches.stream().filter(each -> each.node() == node).toList();
+    List<ThreadSwitch> candidates = own.isEmpty() ? switches : own;
+    List<String> lines = new ArrayList<>();
+    candidates.stream()
+        .skip(Math.max(0, candidates.size() - MAX_SWITCH_COUNT))
+        .forEach(each -> lines.add(each.formatSwitch()));
+    lines.add("and " + (switches.size() - lines.size()) + " more, earlier or on other nodes");
+    return lines;
   }
 
   private void appendList(String label, List<String> lines, int maxCount) {

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.concurrent;
 
 import io.crashpoint.sandbox.runtime.ConsoleStream;
+import io.crashpoint.sandbox.runtime.Overrides;
 import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
@@ -11,7 +12,10 @@ import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
-import java.util.regex.Pattern;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -19,9 +23,20 @@ import java.util.stream.Stream;
  * between a search and a replay, and a message that carries an exception would differ with them.
  */
 public final class PortableStackTraces {
-  private static final Pattern HIDDEN_CLASSES =
-      Pattern.compile(
-          "(java|javax|jdk|sun|com\\.sun|io\\.crashpoint\\.sandbox\\.(concurrent|files|sockets|tcp|threads|runtime))\\.");
+  private static final List<String> HIDDEN_PREFIXES =
+      Stream.concat(
+              Stream.of("java.", "javax.", "jdk.", "sun.", "com.sun."),
+              Stream.of("concurrent.", "files.", "sockets.", "tcp.", "threads.", "runtime.")
+                  .map("io.crashpoint.sandbox."::concat))
+          .toList();
+
+  /** The frames below these classes are those of whatever runs the simulation. */
+  private static final Set<String> ENTRY_CLASSES =
+      Set.of(
+          ThreadScheduler.class.getName(),
+          "io.crashpoint.simulator.node.SandboxTaskRunner",
+          "io.crashpoint.simulator.node.IsolatedNode",
+          "io.crashpoint.simulator.Simulation");
 
   private PortableStackTraces() {}
 
@@ -33,13 +48,27 @@ public final class PortableStackTraces {
   @Replaces(Throwable.class)
   public static void printStackTrace(Throwable exception, PrintStream stream) {
     if (!ConsoleStream.canSkipPrinting(exception, stream)) {
-      ConsoleStream.printStackTrace(createCopy(exception), stream);
+      ConsoleStream.printStackTrace(selectPrintable(exception, "PrintStream"), stream);
     }
   }
 
   @Replaces(Throwable.class)
   public static void printStackTrace(Throwable exception, PrintWriter writer) {
-    ConsoleStream.printStackTrace(createCopy(exception), writer);
+    ConsoleStream.printStackTrace(selectPrintable(exception, "PrintWriter"), writer);
+  }
+
+  @Replaces(StackWalker.class)
+  public static <T> T walk(
+      StackWalker walker, Function<? super Stream<StackWalker.StackFrame>, ? extends T> function) {
+    // A thread cannot be suspended inside the JDK's walk, so the function runs after it.
+    List<StackWalker.StackFrame> visible =
+        walker.walk(frames -> selectVisible(frames, StackWalker.StackFrame::getClassName).toList());
+    return function.apply(visible.stream());
+  }
+
+  @Replaces(StackWalker.class)
+  public static void forEach(StackWalker walker, Consumer<? super StackWalker.StackFrame> action) {
+    walk(walker, Stream::toList).forEach(action);
   }
 
   /** Returns the running thread's stack. As in the JDK, its second frame is that of the caller. */
@@ -50,11 +79,14 @@ public final class PortableStackTraces {
         .toArray(StackTraceElement[]::new);
   }
 
-  /** The frames below a simulated thread are those of whatever runs the simulation. */
+  private static <T> Stream<T> selectVisible(Stream<T> frames, Function<T, String> className) {
+    return frames
+        .takeWhile(frame -> !ENTRY_CLASSES.contains(className.apply(frame)))
+        .filter(frame -> HIDDEN_PREFIXES.stream().noneMatch(className.apply(frame)::startsWith));
+  }
+
   private static StackTraceElement[] filterFrames(StackTraceElement[] frames) {
-    return Arrays.stream(frames)
-        .takeWhile(frame -> !frame.getClassName().equals(ThreadScheduler.class.getName()))
-        .filter(frame -> !HIDDEN_CLASSES.matcher(frame.getClassName()).lookingAt())
+    return selectVisible(Arrays.stream(frames), StackTraceElement::getClassName)
         .map(StaticFields::restoreFrame)
         // Serialization writes a repeated instance of a string as a reference.
         .map(
@@ -67,8 +99,11 @@ public final class PortableStackTraces {
         .toArray(StackTraceElement[]::new);
   }
 
-  private static Throwable createCopy(Throwable exception) {
-    return PrintableCopy.create(exception, new IdentityHashMap<>());
+  /** Returns a filtered copy, unless {@code exception} prints itself to an {@code outputClass}. */
+  private static Throwable selectPrintable(Throwable exception, String outputClass) {
+    return Overrides.hasOverride(exception, "printStackTrace(Ljava/io/" + outputClass + ";)V")
+        ? exception
+        : PrintableCopy.create(exception, new IdentityHashMap<>());
   }
 
   /** Prints like its original, with filtered frames. */

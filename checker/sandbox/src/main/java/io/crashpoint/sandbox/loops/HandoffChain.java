@@ -33,21 +33,16 @@ public final class HandoffChain {
     return isDelayDue;
   }
 
-  /** Returns whether the chain has taken much longer than on a processor. */
-  public boolean isSlow() {
-    return delayedMicros > SlowLoops.SLOW_LOOP_MICROS;
-  }
-
   /** Returns the microseconds for which the thread must wait if {@link #isDelayDue} holds. */
-  public long takeDelay(SlowLoops loops) {
+  public long takeDelay(SlowLoops loops, long nowMicros) {
     isDelayDue = false;
-    if (loops.isConfirming()) {
+    if (loops.admitHandoffs(MIN_DELAY_MICROS * LoopTrial.COST_PER_MICRO)) {
       return MIN_DELAY_MICROS;
     }
     long delayMicros = Math.min(SlowLoops.MAX_DELAY_MICROS, MIN_DELAY_MICROS + delayedMicros / 4);
     delayedMicros += delayMicros;
-    if (isSlow()) {
-      loops.countSlowSlice();
+    if (delayedMicros > SlowLoops.SLOW_LOOP_MICROS) {
+      loops.countSlowSlice(nowMicros);
     }
     return delayMicros;
   }

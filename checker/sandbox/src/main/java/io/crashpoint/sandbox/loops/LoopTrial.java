@@ -19,12 +19,16 @@ public final class LoopTrial {
     UNDECIDED
   }
 
+  /** The approximate speed of a real processor. */
+  public static final long COST_PER_MICRO = 4_000;
+
   /** A loop is sampled after a batch of its iterations, each of which may contain other loops. */
   private static final long SAMPLING_COST = 50_000_000;
 
   private final long budget;
   private final Supplier<List<?>> staticRoots;
   private @Nullable LoopSampler sampler;
+  private final String startMethod;
   private String loopName;
   private Status status = Status.RUNNING;
   private long spentCost;
@@ -36,6 +40,7 @@ public final class LoopTrial {
    * @param runningMethod names the loop if it reports no state
    */
   public LoopTrial(long budget, Supplier<List<?>> staticRoots, String runningMethod) {
+    startMethod = runningMethod;
     loopName = runningMethod;
     this.budget = budget;
     this.staticRoots = staticRoots;
@@ -62,6 +67,14 @@ public final class LoopTrial {
       sampler = new LoopSampler(staticRoots);
     }
     return status;
+  }
+
+  String getStartMethod() {
+    return startMethod;
+  }
+
+  long getSpentCost() {
+    return spentCost;
   }
 
   public Status getStatus() {

@@ -1,12 +1,16 @@
 package io.crashpoint.sandbox.loops;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The long loops of one run. A thread that seems to wait in a loop is given far less than a
- * processor, which keeps waits cheap. That is a guess, so a stall that follows must be confirmed.
+ * processor, which keeps waits cheap. That is a guess, so a stall that follows must be confirmed in
+ * the same run, and a node's failure in a second execution.
  */
 public final class SlowLoops {
   /** The longest suspension of a loop. */
@@ -15,16 +19,37 @@ public final class SlowLoops {
   /** A loop that was suspended for less cannot explain a stall. */
   public static final long SLOW_LOOP_MICROS = 100_000;
 
+  /** The longest time between a slow loop and a failure that it can explain. */
+  public static final long AFTEREFFECT_MICROS = 5_000_000;
+
+  private static final String HANDOFFS = "threads that kept waking each other";
+
+  /** Each loop has its own budget, so that an endless one cannot take that of a finite one. */
+  private final Map<String, Long> costsByLoop = new HashMap<>();
+
+  /** By the method in which its trial began, the longest busy wait that a trial has seen end. */
+  private final Map<String, Long> waitMicrosByMethod = new HashMap<>();
+
+  private long budget;
   private long slowSliceCount;
-  private boolean confirming;
-  private long remainingBudget;
+  private long periodStartMicros;
+  private long periodEndMicros = Long.MIN_VALUE;
+  private long failureTrialStartMicros = Long.MAX_VALUE;
+  private boolean confirmingStall;
+  private boolean confirmingFailure;
   private @Nullable String repeatingLoop;
   private @Nullable String undecidedLoop;
+  private @Nullable String finiteLoop;
   private @Nullable String endReason;
 
   /** Counts a suspension of a loop that has already taken much longer than on a processor. */
-  public void countSlowSlice() {
+  public void countSlowSlice(long nowMicros) {
     slowSliceCount++;
+    if (nowMicros >= periodEndMicros) {
+      periodStartMicros = nowMicros;
+    }
+    periodEndMicros = nowMicros + MAX_DELAY_MICROS + AFTEREFFECT_MICROS;
+    confirmingFailure = nowMicros >= failureTrialStartMicros;
   }
 
   public long getSlowSliceCount() {
@@ -32,31 +57,65 @@ public final class SlowLoops {
   }
 
   /**
-   * From now on, each slow loop gets a {@link LoopTrial} at processor speed. All of them share
-   * {@code budget}. Returns false if that has already begun.
+   * Returns since when loops have been slow, if that can explain a failure at {@code nowMicros}.
    */
-  public boolean startConfirmation(long budget) {
-    if (confirming) {
+  public OptionalLong findSlowPeriodStart(long nowMicros) {
+    return nowMicros < periodEndMicros ? OptionalLong.of(periodStartMicros) : OptionalLong.empty();
+  }
+
+  /**
+   * From now on, each slow loop gets a {@link LoopTrial} at processor speed, until one exceeds
+   * {@code loopBudget}. Returns false if that has already begun.
+   */
+  public boolean startConfirmation(long loopBudget) {
+    if (confirmingStall) {
       return false;
     }
-    confirming = true;
-    remainingBudget = budget;
+    confirmingStall = true;
+    budget = loopBudget;
     return true;
   }
 
-  public boolean isConfirming() {
-    return confirming;
+  /** From {@code startMicros} on, each slow loop runs at processor speed for {@code loopBudget}. */
+  public void scheduleFailureTrials(long startMicros, long loopBudget) {
+    failureTrialStartMicros = startMicros;
+    budget = loopBudget;
   }
 
-  /** Returns the trial of a slow loop, or null if none is due. */
-  public @Nullable LoopTrial startTrial(LongFunction<LoopTrial> trialOfBudget) {
-    return confirming && undecidedLoop == null ? trialOfBudget.apply(remainingBudget) : null;
+  /** Returns whether a {@link HandoffChain} makes handoffs of {@code cost} at processor speed. */
+  boolean admitHandoffs(long cost) {
+    return confirmingStall || (confirmingFailure && chargeLoop(HANDOFFS, cost));
+  }
+
+  /**
+   * Returns the trial of a loop that has been suspended for {@code suspendedMicros}, or null if
+   * none is due. A {@linkplain #recordWait known wait} needs none until it lasts twice as long as
+   * before.
+   */
+  public @Nullable LoopTrial startTrial(
+      LongFunction<LoopTrial> trialOfBudget, long suspendedMicros) {
+    if (!confirmingFailure && (!confirmingStall || undecidedLoop != null)) {
+      return null;
+    }
+    LoopTrial trial = trialOfBudget.apply(budget);
+    return suspendedMicros > 2 * waitMicrosByMethod.getOrDefault(trial.getStartMethod(), 0L)
+        ? trial
+        : null;
+  }
+
+  /**
+   * Records that the loop of {@code trial} was a busy wait of {@code durationMicros}, which no
+   * speed shortens. Its cost is refunded, since a library may repeat such a wait in each heartbeat.
+   */
+  public void recordWait(LoopTrial trial, long durationMicros) {
+    waitMicrosByMethod.merge(trial.getStartMethod(), durationMicros, Math::max);
+    costsByLoop.computeIfPresent(
+        trial.getLoopName(), (name, cost) -> Math.max(0, cost - trial.getSpentCost()));
   }
 
   /** Charges {@code cost} to a running {@code trial} of {@link #startTrial}. */
   public void chargeTrial(LoopTrial trial, long cost) {
-    remainingBudget -= cost;
-    switch (trial.addCost(cost)) {
+    switch (trial.addCost(chargeLoop(trial.getLoopName(), cost) ? cost : budget)) {
       case REPEATING -> repeatingLoop = trial.getLoopName();
       case UNDECIDED ->
           undecidedLoop = Objects.requireNonNullElse(undecidedLoop, trial.getLoopName());
@@ -64,17 +123,26 @@ public final class SlowLoops {
     }
   }
 
+  /** Returns whether the loops named {@code loopName} are still within their budget. */
+  private boolean chargeLoop(String loopName, long cost) {
+    return costsByLoop.merge(loopName, cost, Long::sum) < budget;
+  }
+
+  /** Records that the loop of {@code trial} has ended by its own computation. */
+  public void recordFiniteLoop(LoopTrial trial) {
+    finiteLoop = "a loop in " + trial.getLoopName();
+  }
+
+  /** Describes slow work that has ended at processor speed; returns null if there was none. */
+  public @Nullable String describeFiniteWork() {
+    boolean hasFiniteChain = costsByLoop.getOrDefault(HANDOFFS, budget) < budget;
+    return finiteLoop == null && hasFiniteChain ? HANDOFFS : finiteLoop;
+  }
+
   /** Records the {@code trial} of a task that cannot be suspended, so that the run must end. */
   public void recordUndecidedTask(LoopTrial trial) {
     undecidedLoop = trial.getLoopName();
     endReason = describeUndecidedLoop();
-  }
-
-  /** Records a failure of {@code threadName} that a slow {@link HandoffChain} may have caused. */
-  public void recordUndecidedFailure(String threadName, String failure) {
-    endReason =
-        "thread %s failed after a timeout, while threads that kept waking each other were slowed down as a busy loop: %s"
-            .formatted(threadName, failure);
   }
 
   /** Returns why a loop has ended the run without a verdict, or null. */

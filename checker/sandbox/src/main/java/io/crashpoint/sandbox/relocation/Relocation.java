@@ -43,6 +43,8 @@ import org.objectweb.asm.tree.MethodNode;
 public final class Relocation extends Remapper {
   private static final String PREFIX = Sandbox.RELOCATION_PREFIX;
   private static final String COLLECTIONS = "java/util/Collections";
+  private static final String FINALIZABLE_EXECUTOR =
+      "java/util/concurrent/Executors$FinalizableDelegatedExecutorService";
   private static final Pattern RELOCATED_CLASSES =
       Pattern.compile(
           "java/util/(Timer(Task|Thread|\\$.*)?|TaskQueue|WeakHashMap|Collections\\$Synchronized\\w+"
@@ -135,6 +137,10 @@ public final class Relocation extends Remapper {
       // The scheduler learns of every other lock through this superclass.
       JdkClassFiles.replaceSuperclass(
           node, Type.getInternalName(SimulatedOwnableSynchronizer.class));
+    }
+    if (node.name.equals(PREFIX + FINALIZABLE_EXECUTOR)) {
+      // No finalizer runs, but the collector would keep the whole finished run for this one.
+      node.methods.removeIf(method -> method.name.equals("finalize"));
     }
     hideParallelRuns(node);
     for (MethodNode method : node.methods) {

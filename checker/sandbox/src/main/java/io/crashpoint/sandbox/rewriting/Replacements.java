@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.rewriting;
 
+import io.crashpoint.sandbox.digest.DigestCalls;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.sandbox.files.PathCalls;
 import io.crashpoint.sandbox.files.PermissionCalls;
@@ -145,6 +146,7 @@ final class Replacements {
           CollectionClasses.class,
           ConsoleStream.class,
           DateCalls.class,
+          DigestCalls.class,
           EnvironmentCalls.class,
           FactoryCalls.class,
           FileCalls.class,

@@ -28,9 +28,6 @@ final class LoopMeter {
   /** A loop with an {@code int} counter gets longer slices. */
   private static final int COUNTED_ITERATIONS_PER_UNIT = 16;
 
-  /** The approximate speed of a real processor. */
-  private static final long COST_PER_MICRO = 4_000;
-
   /** A computation has ended if this much is spent without a batch of an advancing loop. */
   private static final long MAX_COST_BETWEEN_BATCHES = 512_000;
 
@@ -151,12 +148,12 @@ final class LoopMeter {
   }
 
   private boolean isSlowerThanProcessor(int factor) {
-    return suspendedMicros > factor * totalCost / COST_PER_MICRO;
+    return suspendedMicros > factor * totalCost / LoopTrial.COST_PER_MICRO;
   }
 
   /** Charges the microsecond that a real yield takes. Returns whether it suspends the thread. */
   boolean chargeYield() {
-    addCost(COST_PER_MICRO);
+    addCost(LoopTrial.COST_PER_MICRO);
     notePoll();
     return !mayContinue();
   }
@@ -172,8 +169,8 @@ final class LoopMeter {
         && trial == null
         && suspendedMicros > SlowLoops.SLOW_LOOP_MICROS
         && isSlowerThanProcessor(2)) {
-      getSlowLoops().countSlowSlice();
-      trial = getSlowLoops().startTrial(Sandbox.getCurrent()::createLoopTrial);
+      getSlowLoops().countSlowSlice(scheduler.getHost().getNowMicros());
+      trial = getSlowLoops().startTrial(Sandbox.getCurrent()::createLoopTrial, suspendedMicros);
     }
     return delayMicros;
   }
@@ -187,6 +184,14 @@ final class LoopMeter {
   }
 
   void resetCosts() {
+    // A wait ends at the start of a slice, since only a suspension lets its condition change.
+    if (trial != null && trial.getStatus() == LoopTrial.Status.RUNNING) {
+      if (totalCost - sliceStartCost > COST_PER_SLICE) {
+        getSlowLoops().recordFiniteLoop(trial);
+      } else {
+        getSlowLoops().recordWait(trial, suspendedMicros);
+      }
+    }
     trial = null;
     sliceCost = 0;
     totalCost = 0;

@@ -90,7 +90,8 @@ final class StepReader {
     if (parameters.isEmpty() && !entry.isNull()) {
       throw entry.createError("takes no value; write '- " + entry.key() + "'");
     }
-    if (entry.isMapping() || parameters.isEmpty()) {
+    // In release 0.4.0, fill had no parameter.
+    if (entry.isMapping() || parameters.isEmpty() || (action == Action.FILL && entry.isNull())) {
       List<Parameter<?>> accepted = new ArrayList<>(parameters);
       if (acceptsGroupKey(action)) {
         accepted.add(STEP_GROUP);

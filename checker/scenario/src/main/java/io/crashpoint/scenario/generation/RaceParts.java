@@ -37,6 +37,7 @@ final class RaceParts {
 
   private final Settings settings;
   private final RandomStream random;
+  private final RandomStream missedChangeRandom;
   private final StepList steps;
   private final VoterChangeGenerator voterChanges;
   private final ResolvedProfile profile;
@@ -46,11 +47,13 @@ final class RaceParts {
   RaceParts(
       SizePlan plan,
       RandomStream random,
+      RandomStream missedChangeRandom,
       StepList steps,
       VoterChangeGenerator voterChanges,
       ResolvedProfile profile) {
     settings = plan.settings();
     this.random = random;
+    this.missedChangeRandom = missedChangeRandom;
     this.steps = steps;
     this.voterChanges = voterChanges;
     this.profile = profile;
@@ -212,7 +215,7 @@ final class RaceParts {
   private void addJoin(RaceActions actions) {
     Nodes node = actions.getNode();
     boolean install = steps.drawOption(USUALLY, FaultSettings.INSTALLS);
-    addMajorityProgress(node, install, 0);
+    addMajorityProgress(node, install, 0, /* reverting= */ false);
     if (steps.drawOption(HALF, FaultSettings.LEARNER_CHANGES)) {
       // The catch-up would otherwise end within the step that waits for the change.
       steps.addStep(new Step.Isolate(node));
@@ -294,7 +297,7 @@ final class RaceParts {
       actions.addStall(steps.drawElectionSpan());
     }
     steps.addStep(new Step.Elect(voterChanges.getVoters().minus(node)));
-    addMajorityProgress(node, /* install= */ true, 0);
+    addMajorityProgress(node, /* install= */ true, 0, /* reverting= */ false);
     steps.addStep(new Step.Heal(ALL));
     actions.expectInstall();
   }
@@ -316,6 +319,16 @@ final class RaceParts {
     }
     steps.addStep(USUALLY, new Step.Write(1));
     steps.addStep(USUALLY, new Step.CatchUp(ALL));
+    boolean changing =
+        !diverged
+            && profile.isPermitted(FaultSettings.VOTER_CHANGES)
+            && SOMETIMES.drawOutcome(missedChangeRandom);
+    if (changing) {
+      // The node misses the end of this change, and perhaps a later change and its opposite.
+      voterChanges.addChange(node, ChangeStage.REQUESTED);
+      steps.addStep(
+          new Step.WaitFor(Trigger.CONFIGURATION, node, 1, steps.drawElectionSpan(), false));
+    }
     Nodes peers = voterChanges.getVoters().minus(node);
     Nodes minority =
         node.plus(random.drawNodes(peers, random.nextInt(Math.max(1, peers.countNamed() / 2))));
@@ -327,7 +340,7 @@ final class RaceParts {
                 minority.plus(steps.drawOption(HALF) ? voterChanges.getSpares() : Nodes.NONE)));
     long suffixLength = diverged ? addUnsavedSuffix(actions) : 0;
     steps.addStep(new Step.Elect(peers.minus(minority)));
-    addMajorityProgress(node, install, suffixLength);
+    addMajorityProgress(node, install, suffixLength, changing && USUALLY.drawOutcome(random));
     if (diverged && steps.drawOption(HALF, TrafficSettings.READ_PERCENT)) {
       actions.addReads();
     }
@@ -388,9 +401,11 @@ final class RaceParts {
 
   /**
    * The majority writes, may change the voters, and for an {@code install} takes a snapshot. Its
-   * log often ends next to that of the node, whose unsaved entries number {@code suffixLength}.
+   * log often ends next to that of the node, whose unsaved entries number {@code suffixLength}. If
+   * {@code reverting}, it changes the voters and changes them back.
    */
-  private void addMajorityProgress(Nodes node, boolean install, long suffixLength) {
+  private void addMajorityProgress(
+      Nodes node, boolean install, long suffixLength, boolean reverting) {
     long writeCount =
         suffixLength > 0 && random.nextBoolean()
             ? suffixLength - random.nextInt(4)
@@ -405,12 +420,16 @@ final class RaceParts {
       steps.addStep(new Step.Write(1));
     }
     Duration timeout = settings.getValue(EnvironmentSettings.ELECTION_TIMEOUT);
-    if (steps.drawOption(SOMETIMES, FaultSettings.VOTER_CHANGES)) {
-      voterChanges.addChange(
-          node,
+    if (reverting || steps.drawOption(SOMETIMES, FaultSettings.VOTER_CHANGES)) {
+      ChangeStage stage =
           random.drawElement(
               List.of(
-                  ChangeStage.FIRST_APPENDED, ChangeStage.FIRST_COMMITTED, ChangeStage.COMMITTED)));
+                  ChangeStage.FIRST_APPENDED, ChangeStage.FIRST_COMMITTED, ChangeStage.COMMITTED));
+      if (reverting) {
+        voterChanges.addRevertedChange(node, stage);
+      } else {
+        voterChanges.addChange(node, stage);
+      }
       steps.addStep(
           HALF,
           new Step.WaitFor(

@@ -179,6 +179,22 @@ record ResolvedProfile(
     return retention == null ? 0 : retention.entryCount();
   }
 
+  /**
+   * Returns whether a leader may retain its whole log for a lagging voter, and this profile permits
+   * the voter change that then causes an install.
+   */
+  boolean mayNeedNewVoterForInstall(Settings settings, SortedMap<String, String> library) {
+    return isPermitted(FaultSettings.VOTER_CHANGES)
+        && target.getLogRetention(settings.createNodeSettings(library)) == null;
+  }
+
+  /** Adds a spare that no step generated from {@code settings} uses, unless the count is set. */
+  Settings reserveSpare(Settings settings) {
+    return freeSettings.contains(ClusterSettings.SPARES)
+        ? settings.withValue(ClusterSettings.SPARES, settings.getLong(ClusterSettings.SPARES) + 1)
+        : settings;
+  }
+
   SortedMap<String, String> drawLibrarySettings(Settings settings, RandomStream random) {
     SortedMap<String, String> library = new TreeMap<>();
     libraryChoices.forEach((name, values) -> library.put(name, random.drawElement(values)));

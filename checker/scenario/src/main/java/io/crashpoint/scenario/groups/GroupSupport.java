@@ -70,9 +70,12 @@ public final class GroupSupport {
   /** Throws {@link ConfigException} if {@code profile} asks for something that no run would do. */
   public static void checkProfile(Profile profile, Target target) {
     List<Long> groupCounts = profile.getChoices(ClusterSettings.GROUPS);
-    List<Step> steps = Objects.requireNonNullElse(profile.steps(), List.of());
-    // A shrunk finding may keep a step that has no effect.
-    if (groupCounts.contains(1L) && profile.script().strict()) {
+    // A finding is no strict script, and may keep a generated step that has no effect.
+    List<Step> steps =
+        profile.script().strict()
+            ? Objects.requireNonNullElse(profile.steps(), List.of())
+            : List.of();
+    if (groupCounts.contains(1L)) {
       for (Step step : steps) {
         if (step instanceof Step.Hosting) {
           throw createError(

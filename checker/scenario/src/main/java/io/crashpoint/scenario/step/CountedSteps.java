@@ -13,10 +13,16 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
   /**
    * The totals of some first steps.
    *
+   * @param listedOperationCount the operations without the repetitions of cycles
    * @param cycleStart the operation count at the start of the current cycle
    * @param smallestChunkBytes the smallest snapshot chunk size that a step sets
    */
-  record Totals(long operationCount, long cycleStart, long sizedBytes, long smallestChunkBytes) {
+  record Totals(
+      long operationCount,
+      long listedOperationCount,
+      long cycleStart,
+      long sizedBytes,
+      long smallestChunkBytes) {
 
     private Totals addStep(Step step) {
       long total = operationCount;
@@ -30,6 +36,7 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
       Setting<Long> chunkBytes = ClusterSettings.SNAPSHOT_CHUNK_BYTES;
       return new Totals(
           total,
+          listedOperationCount + (step instanceof Step.RepeatCycle ? 0 : total - operationCount),
           step instanceof Step.StartCycle || step instanceof Step.RepeatCycle ? total : cycleStart,
           sizedBytes + (step instanceof Step.WriteSized write ? write.bytes() * write.count() : 0),
           step instanceof Step.Reconfigure change && change.setting().equals(chunkBytes.getKey())
@@ -45,7 +52,7 @@ final class CountedSteps extends AbstractList<Step> implements RandomAccess {
 
   CountedSteps(List<Step> steps) {
     this(List.copyOf(steps), new Totals[steps.size() + 1]);
-    prefixTotals[0] = new Totals(0, 0, 0, Long.MAX_VALUE);
+    prefixTotals[0] = new Totals(0, 0, 0, 0, Long.MAX_VALUE);
     for (int index = 0; index < steps.size(); index++) {
       prefixTotals[index + 1] = prefixTotals[index].addStep(steps.get(index));
     }

@@ -62,15 +62,12 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
   }
 
   private static Mask createAtCall(Kind kind, CallAddress address) {
-    return createHashed(
-        kind,
-        LongStream.of(
-            address.node(),
-            address.incarnation(),
-            address.phase().ordinal(),
-            CallAddress.hashRole(address.role()),
-            address.call().ordinal(),
-            address.occurrence()));
+    // With a mask of kind UNMASK_NODE, each storage call computes this, so it uses no stream.
+    long key = Digests.combine(Digests.combine(0, address.node()), address.incarnation());
+    key = Digests.combine(key, address.phase().ordinal());
+    key = Digests.combine(key, CallAddress.hashRole(address.role()));
+    key = Digests.combine(key, address.call().ordinal());
+    return new Mask(kind, Digests.combine(key, address.occurrence()));
   }
 
   /** {@code failureSite} names an exception and the method that threw it. */

@@ -72,6 +72,8 @@ public record Parameter<T>(String key, ValueType<T> type, T defaultValue) {
       new Parameter<>("value", new ValueType.Text<>("a value of that setting", text -> text), "");
   public static final Parameter<Boolean> BACKWARD =
       new Parameter<>("backward", ValueType.BOOLEAN, false);
+  public static final Parameter<Boolean> ADD_VOTER =
+      new Parameter<>("add_voter", ValueType.BOOLEAN, false);
   public static final Parameter<Boolean> HEAL = new Parameter<>("heal", ValueType.BOOLEAN, true);
   public static final Parameter<Boolean> COMPACT =
       new Parameter<>("compact", ValueType.BOOLEAN, true);

@@ -91,6 +91,11 @@ public record Scenario(
     return getTotals().operationCount();
   }
 
+  /** Like {@link #countOperations}, without the repetitions that a cycle may make. */
+  public long countListedOperations() {
+    return getTotals().listedOperationCount();
+  }
+
   /** Returns the bytes of the commands whose size a step gives. */
   public long countSizedBytes() {
     return getTotals().sizedBytes();

@@ -107,6 +107,15 @@ class FocusedRunTest {
   }
 
   @Test
+  void racesCutOffANodeInAVoterChangeThatTheOthersRepeat() {
+    assertThat(listActions(Generator.RACES))
+        .anyMatch(
+            text ->
+                text.matches(
+                    ".*change_voters configuration isolate elect (burst )?write change_voters change_voters (commit )?snapshot .*"));
+  }
+
+  @Test
   void racesSendRequestsThroughoutAHandover() {
     assertThat(listActions(Generator.RACES))
         .anyMatch(text -> text.contains("transfer" + " burst wait".repeat(8)));

@@ -9,6 +9,7 @@ import io.crashpoint.scenario.seed.Branch;
 import io.crashpoint.scenario.seed.Reduction;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.seed.SeedToken;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.FaultSettings;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.setting.Settings;
@@ -18,6 +19,8 @@ import io.crashpoint.scenario.step.PhaseFilter;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.LogRetention;
+import io.crashpoint.target.NodeSettings;
 import io.crashpoint.target.Target;
 import java.util.List;
 import java.util.Set;
@@ -103,6 +106,38 @@ class ScenarioFactoryTest {
       assertThat(replayed.seed()).isEqualTo(scenario.seed());
       assertThat(replayed.library()).isEqualTo(scenario.library());
     }
+  }
+
+  @Test
+  void fillAddsAVoterOnlyIfRetentionIsUndeclaredAndVoterChangesArePermitted() {
+    Target compactingTarget =
+        new TestTarget() {
+          @Override
+          public LogRetention getLogRetention(NodeSettings settings) {
+            return new LogRetention(0, 512, /* segmentsOpen= */ false);
+          }
+        };
+
+    assertThat(listSteps("full_size: true", TARGET, Step.Fill.class))
+        .containsOnly(new Step.Fill(true));
+    assertThat(listSteps("full_size: true", compactingTarget, Step.Fill.class))
+        .containsOnly(new Step.Fill(false));
+    assertThat(listSteps("{full_size: true, faults: {voter_changes: 0}}", TARGET, Step.Fill.class))
+        .containsOnly(new Step.Fill(false));
+  }
+
+  @Test
+  void fillGetsASpareOfItsOwnUnlessTheProfileSetsTheirCount() {
+    assertThat(listScenarios("full_size: true", TARGET))
+        .allMatch(scenario -> scenario.settings().getInt(ClusterSettings.SPARES) == 3);
+    assertThat(listScenarios("{full_size: true, cluster: {spares: 2}}", TARGET))
+        .allMatch(scenario -> scenario.settings().getInt(ClusterSettings.SPARES) == 2);
+  }
+
+  @Test
+  void fillOfAnEarlierReleaseAddsNoVoter() {
+    assertThat(listSteps("steps: [fill, {fill: }]", TARGET, Step.Fill.class))
+        .containsOnly(new Step.Fill(false));
   }
 
   @Test

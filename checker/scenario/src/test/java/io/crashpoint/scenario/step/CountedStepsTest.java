@@ -19,9 +19,9 @@ final class CountedStepsTest {
                 new Step.Reconfigure(nodes, ClusterSettings.SNAPSHOT_CHUNK_BYTES.getKey(), "1KiB"),
                 new Step.Burst(30, nodes)));
 
-    assertThat(steps.getTotals()).isEqualTo(new CountedSteps.Totals(37, 0, 200, 1024));
+    assertThat(steps.getTotals()).isEqualTo(new CountedSteps.Totals(37, 37, 0, 200, 1024));
     assertThat(steps.getPrefix(2)).containsExactly(steps.get(0), steps.get(1));
     assertThat(steps.getPrefix(2).getTotals())
-        .isEqualTo(new CountedSteps.Totals(7, 0, 200, Long.MAX_VALUE));
+        .isEqualTo(new CountedSteps.Totals(7, 7, 0, 200, Long.MAX_VALUE));
   }
 }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param disk the node's disk at that instant
  * @param model the model under which its loss applies
  * @param keptEffects the effects that a mask exempts from its loss
+ * @param halfOpenConnections whether it left connections open that a process kill would close
  */
 public record InjectedFault(
     int node,
@@ -24,4 +25,5 @@ public record InjectedFault(
     int armingStep,
     DiskState disk,
     DiskModel model,
-    List<LostEffect> keptEffects) {}
+    List<LostEffect> keptEffects,
+    boolean halfOpenConnections) {}

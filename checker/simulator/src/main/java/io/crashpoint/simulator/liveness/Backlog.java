@@ -19,7 +19,7 @@ final class Backlog {
   private final DiskGrowth diskGrowth = new DiskGrowth();
 
   /** Most waits end early, and need not pay for measuring the disks. */
-  private final long diskSamplingStartMicros;
+  private long diskSamplingStartMicros;
 
   private long indexSum;
   private long windowEndMicros;
@@ -33,15 +33,23 @@ final class Backlog {
     diskSamplingStartMicros = context.queue().getNowMicros() + 2 * windowMicros;
   }
 
-  void sampleProgress(Supplier<List<DiskGrowth.Sample>> disks) {
+  /** Measures the disks from now on, since the wait may end before its timeout. */
+  void startDiskSampling() {
+    diskSamplingStartMicros = 0;
+  }
+
+  /** Returns whether a node has progressed since the last sample. */
+  boolean sampleProgress(Supplier<List<DiskGrowth.Sample>> disks) {
     long sum = progress.sumIndexes(lastIndex);
     boolean downloading =
         context.queue().getNowMicros() >= diskSamplingStartMicros
             && diskGrowth.sampleGrowth(disks.get());
-    if (sum != indexSum || downloading) {
+    boolean progressed = sum != indexSum || downloading;
+    if (progressed) {
       indexSum = sum;
       windowEndMicros = context.queue().getNowMicros() + windowMicros;
     }
+    return progressed;
   }
 
   /** Returns whether a sample in the last {@code windowMicros} showed progress. */

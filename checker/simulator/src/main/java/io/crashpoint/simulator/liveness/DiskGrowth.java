@@ -15,7 +15,7 @@ final class DiskGrowth {
   private static final int STEP_COUNT = 128;
 
   /** A running node. {@code appliedIndex} is 0 if unknown; {@code diskBytes} visits every file. */
-  record Sample(int nodeId, long appliedIndex, LongSupplier diskBytes) {}
+  record Sample(int nodeId, long appliedIndex, boolean mayNeedSnapshot, LongSupplier diskBytes) {}
 
   private final Map<Integer, Long> appliedIndexes = new HashMap<>();
 
@@ -36,7 +36,8 @@ final class DiskGrowth {
     boolean grown = false;
     for (Sample sample : samples) {
       Long previousIndex = appliedIndexes.put(sample.nodeId(), sample.appliedIndex());
-      if (sample.appliedIndex() == maxIndex
+      if (!sample.mayNeedSnapshot()
+          || sample.appliedIndex() == maxIndex
           || (previousIndex != null && previousIndex < sample.appliedIndex())) {
         thresholdBytes.remove(sample.nodeId());
       } else {

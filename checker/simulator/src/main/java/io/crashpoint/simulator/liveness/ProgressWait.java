@@ -11,7 +11,9 @@ import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.simulator.run.WorkBudget;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wait of every progress check. It alone decides whether a lack of progress is a stall, and so
@@ -20,6 +22,8 @@ import java.util.function.BooleanSupplier;
  * <ul>
  *   <li>The timeout starts again while nodes work off the commands that existed at the start.
  *   <li>A livelock ends the wait once it has exhausted every extension of the {@link WorkBudget}.
+ *   <li>Endless elections end the wait at their {@link ElectionLimit}, and it also ends after a
+ *       long time in which nothing is stored or transferred.
  *   <li>Links start unsaturated. A bandwidth that is too low leaves the wait undecided.
  *   <li>If {@link SlowLoops} may explain the delay, the wait is repeated at processor speed.
  * </ul>
@@ -37,6 +41,9 @@ final class ProgressWait {
   private Nodes healthyNodes = Nodes.ALL;
   private long startMicros;
   private boolean livelocked;
+
+  /** The limit that has ended the last attempt before its timeout, or null. */
+  private @Nullable String earlierLimit;
 
   ProgressWait(RunContext context, ConsensusGroup group, WorkBudget budget) {
     this.context = context;
@@ -84,15 +91,22 @@ final class ProgressWait {
     if (doubt != null) {
       return new WaitResult(WaitResult.Status.UNDECIDED, ", but " + doubt, windowStartMicros);
     }
-    String detail =
-        livelocked
-            ? LIVELOCK_DETAIL
-            : " within " + timeoutMicros / ValueType.SECOND + " s of virtual time without faults";
+    String detail = describeLimit(timeoutMicros);
     String loop = loops.getRepeatingLoop();
     return new WaitResult(
         WaitResult.Status.STALLED,
         loop == null ? detail : detail + "; a loop in " + loop + " repeats its state",
         windowStartMicros);
+  }
+
+  private String describeLimit(long timeoutMicros) {
+    if (livelocked) {
+      return LIVELOCK_DETAIL;
+    }
+    return " within "
+        + Objects.requireNonNullElse(
+            earlierLimit, timeoutMicros / ValueType.SECOND + " s of virtual time")
+        + " without faults";
   }
 
   private String describeLowBandwidth() {
@@ -119,6 +133,7 @@ final class ProgressWait {
   private boolean attemptWait(
       BooleanSupplier condition, Runnable action, long timeoutMicros, boolean underLoad) {
     refillBudget();
+    earlierLimit = null;
     if (condition.getAsBoolean()) {
       return true;
     }
@@ -130,11 +145,30 @@ final class ProgressWait {
             budget.getProgress(),
             bounds.getLastIndex(group.resolveNodes(Nodes.ALL)),
             timeoutMicros / 3);
+    long idleBoundMicros = bounds.getIdleBoundMicros();
+    long startTerm =
+        cluster.getNodes().stream()
+            .mapToLong(this::getLastTerm)
+            .reduce(group.getHighestLeaderTerm(), Math::max);
+    ElectionLimit elections =
+        new ElectionLimit(
+            Math.min(bounds.getBaseBoundMicros(), idleBoundMicros),
+            startMicros,
+            group.getElectionCount());
     Runnable poll =
         () -> {
           List<ClusterNode> nodes = group.selectNodes(healthyNodes);
           nodes.forEach(ClusterNode::start);
-          backlog.sampleProgress(() -> underLoad ? List.of() : sampleDisks(nodes));
+          if (elections.isHalfReached()) {
+            backlog.startDiskSampling();
+          }
+          boolean progressed =
+              backlog.sampleProgress(() -> underLoad ? List.of() : sampleDisks(nodes, startTerm));
+          elections.addSample(queue.getNowMicros(), group.getElectionCount(), progressed);
+          if (progressed) {
+            budget.clearTransferDebts();
+          }
+          earlierLimit = findEarlierLimit(elections, idleBoundMicros);
           action.run();
         };
     do {
@@ -145,17 +179,37 @@ final class ProgressWait {
         queue.repeatUntil(
             poll,
             context.getMicros(EnvironmentSettings.HEARTBEAT_INTERVAL),
-            condition,
+            () -> earlierLimit != null || condition.getAsBoolean(),
             deadlineMicros - queue.getNowMicros());
       } while (resumeAfterExhaustion(blocked));
+
     } while (!condition.getAsBoolean()
         && !livelocked
+        && earlierLimit == null
         && !queue.isHalted()
         && backlog.isShrinking());
     return condition.getAsBoolean();
   }
 
-  private List<DiskGrowth.Sample> sampleDisks(List<ClusterNode> nodes) {
+  private @Nullable String findEarlierLimit(ElectionLimit elections, long idleBoundMicros) {
+    if (elections.isReached()) {
+      return ElectionLimit.MAX_ELECTION_COUNT + " elections";
+    }
+    long idleMicros = queue.getNowMicros() - Math.max(startMicros, queue.getLastTransferMicros());
+    return idleMicros > idleBoundMicros
+        ? idleBoundMicros / ValueType.SECOND + " s without a storage call or a chunk, and"
+        : null;
+  }
+
+  private long getLastTerm(ClusterNode node) {
+    return group.getValidator().getNodeView(node.getId()).lastTerm();
+  }
+
+  /**
+   * A node with an entry of a term after {@code startTerm} needs no snapshot; elections fill its
+   * disk.
+   */
+  private List<DiskGrowth.Sample> sampleDisks(List<ClusterNode> nodes, long startTerm) {
     return nodes.stream()
         .filter(ClusterNode::isRunning)
         .map(
@@ -163,6 +217,7 @@ final class ProgressWait {
                 new DiskGrowth.Sample(
                     node.getId(),
                     group.getAppliedCommandIndex(node),
+                    getLastTerm(node) <= startTerm,
                     () -> node.measureUsage().byteCount()))
         .toList();
   }

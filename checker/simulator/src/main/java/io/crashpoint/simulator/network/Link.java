@@ -31,6 +31,9 @@ final class Link {
   private static final int BATCHES_PER_ELECTION_TIMEOUT = 12;
   private static final int BATCH_SIZE = 32;
 
+  /** In one election timeout without progress. Far below {@link #MAX_HELD_COUNT}. */
+  static final int MAX_DUPLICATE_COUNT = 256;
+
   /** More messages push the oldest out, which bounds the delay and lets a storm show. */
   static final int MAX_HELD_COUNT = 2_048;
 
@@ -49,6 +52,9 @@ final class Link {
   private long creditStartMicros;
   private long sentCount;
   private boolean batchScheduled;
+  private long duplicateCount;
+  private long duplicateProgressMark;
+  private long duplicateWindowEndMicros;
   private long busyUntilMicros;
   private boolean backlogged;
   private long slowTransmissionEndMicros;
@@ -76,6 +82,20 @@ final class Link {
       releaseOldest();
     }
     scheduleBatch();
+  }
+
+  /**
+   * Returns whether the network may duplicate one more message. Each duplicate starts another copy
+   * of an endless exchange, and thousands of those would overflow a saturated link for ever.
+   */
+  boolean admitDuplicate() {
+    long mark = progressMark.getAsLong();
+    if (mark != duplicateProgressMark || queue.getNowMicros() >= duplicateWindowEndMicros) {
+      duplicateProgressMark = mark;
+      duplicateWindowEndMicros = queue.getNowMicros() + context.getElectionTimeouts(1);
+      duplicateCount = 0;
+    }
+    return !batchScheduled && ++duplicateCount <= MAX_DUPLICATE_COUNT;
   }
 
   /** Makes messages free again, as progress does. */

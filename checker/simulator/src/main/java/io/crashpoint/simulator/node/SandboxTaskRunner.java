@@ -4,7 +4,6 @@ import io.crashpoint.sandbox.loops.LoopTrial;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.sandbox.runtime.Sandbox;
-import io.crashpoint.sandbox.threads.ScheduledThread;
 import io.crashpoint.sandbox.threads.SharedLocks;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import io.crashpoint.simulator.run.RunContext;
@@ -81,7 +80,8 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
       endWithFailure(FailureClassifier.describeEndlessLoop(trial.getLoopName()));
     } else {
       context.sandbox().getRunState().getSlowLoops().recordUndecidedTask(trial);
-      haltRun();
+      context.queue().haltRun();
+      alive = false;
     }
   }
 
@@ -151,7 +151,7 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
     } else if (alive) {
       FailureClassifier.Failure failure =
           FailureClassifier.classifyException(kind, exception, context);
-      reportFailure(
+      host.handleFailure(
           failure.kind(),
           FailureClassifier.isImplicit(FailureClassifier.findRootCause(exception))
               ? exceptions.addAdapterFrame(failure.cause())
@@ -162,29 +162,8 @@ final class SandboxTaskRunner implements Scheduler.TaskRunner {
   @Override
   public void endWithFailure(FailureClassifier.Failure failure) {
     if (alive) {
-      reportFailure(failure.kind(), failure.cause());
+      host.handleFailure(failure.kind(), failure.cause());
     }
-  }
-
-  /** The slowing of a loop is a guess, so a timeout that it may have caused is no violation. */
-  private void reportFailure(Event.FailureKind kind, FailureCause cause) {
-    ThreadScheduler threads = incarnation.getScheduler().getThreads();
-    ScheduledThread thread = threads == null ? null : threads.findCurrentThread();
-    if (thread != null && thread.hasDoubtfulTimeout()) {
-      context
-          .sandbox()
-          .getRunState()
-          .getSlowLoops()
-          .recordUndecidedFailure(thread.getName(), cause.reason());
-      haltRun();
-    } else {
-      host.handleFailure(kind, cause);
-    }
-  }
-
-  private void haltRun() {
-    context.queue().haltRun();
-    alive = false;
   }
 
   /** Charges an event, a message or a storage call. */

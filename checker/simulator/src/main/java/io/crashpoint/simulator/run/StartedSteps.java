@@ -49,6 +49,11 @@ public final class StartedSteps {
     keyListeners.forEach(listener -> listener.accept(newSalt));
   }
 
+  /** Returns 0 unless {@link #reseedDraws} was called. */
+  public long getSalt() {
+    return salt;
+  }
+
   /** Passes {@code listener} the {@linkplain StepKeys key} of each later step, at its start. */
   public void addKeyListener(LongConsumer listener) {
     keyListeners.add(listener);
@@ -70,10 +75,13 @@ public final class StartedSteps {
   }
 
   /**
-   * Returns the operations of the steps or, since retries and checks add to them, the calls so far.
+   * Returns the operations of the steps or, since cycles, retries and checks add to them, the calls
+   * so far. A probe has seen no call, so it assumes that each cycle made all possible repetitions.
    */
   public long countOperations() {
-    return Math.max(callCount, getPrefix().countOperations());
+    return Math.max(
+        callCount,
+        stepCount == 0 ? getPrefix().countOperations() : getPrefix().countListedOperations());
   }
 
   /** Records the size of a snapshot of the workload's state, which no setting bounds. */

@@ -150,16 +150,20 @@ final class LifecycleSteps {
       node.getExits()
           .requestStop(Durations.toMicros(step.downtime()), Durations.toMicros(step.linger()));
     }
-    return !step.awaited()
-            || context
-                .queue()
-                .runUntil(
-                    () -> exits.stream().allMatch(BooleanSupplier::getAsBoolean),
-                    context.getElectionTimeouts(STOP_ELECTION_TIMEOUTS)
-                        + context.getSnapshotTimeMicros()
-                        + Durations.toMicros(step.linger()))
-        ? null
-        : "a node did not exit";
+    if (!step.awaited()) {
+      return null;
+    }
+    BooleanSupplier exited = () -> exits.stream().allMatch(BooleanSupplier::getAsBoolean);
+    long lingerMicros = Durations.toMicros(step.linger());
+    BooleanSupplier idleTimeout = context.createIdleTimeout(lingerMicros);
+    context
+        .queue()
+        .runUntil(
+            () -> exited.getAsBoolean() || idleTimeout.getAsBoolean(),
+            context.getElectionTimeouts(STOP_ELECTION_TIMEOUTS)
+                + context.getSnapshotTimeMicros()
+                + lingerMicros);
+    return exited.getAsBoolean() ? null : "a node did not exit";
   }
 
   /** Builds that cannot exchange messages are switched on all nodes at once, by a process kill. */

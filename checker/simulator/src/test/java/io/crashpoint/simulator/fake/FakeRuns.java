@@ -67,6 +67,16 @@ public final class FakeRuns {
         TARGET.withTarget(new FakeTarget(startHook)), createScenario(yaml), RunListener.NONE);
   }
 
+  /** Makes a storage call every 1,000 s. */
+  public static void repeatWrite(NodeEnvironment environment) {
+    try {
+      Files.writeString(environment.getDataDirectory().resolve("download"), "chunk");
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+    environment.getProtocolExecutor().schedule(() -> repeatWrite(environment), 1_000_000);
+  }
+
   private static LoadedTarget loadTarget() {
     return loadTarget("", List.of());
   }

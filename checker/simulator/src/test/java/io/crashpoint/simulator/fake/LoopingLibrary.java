@@ -128,6 +128,45 @@ public final class LoopingLibrary {
     while (System.nanoTime() < deadlineNanos) {}
   }
 
+  public static void rereadUntilDeadline(Path directory) throws IOException {
+    Path path = Files.writeString(directory.resolve("digest"), "0");
+    long deadlineNanos = System.nanoTime() + 100_000_000;
+    while (System.nanoTime() < deadlineNanos) {
+      staticCount += Files.readAllBytes(path).length;
+    }
+  }
+
+  /** Never returns, while another thread spins for 150 ms in each second. */
+  public static void blockBesideRepeatedWaits(Path directory) {
+    startRepeatedWaits();
+    while (!ready) {
+      LockSupport.park();
+    }
+  }
+
+  /** Only a trial lets the second loop end in time, although the waits come first. */
+  public static void computeBesideRepeatedWaits(Path directory) {
+    startRepeatedWaits();
+    advanceInSynchronizingCallee(directory);
+  }
+
+  private static void startRepeatedWaits() {
+    new Thread(
+            () -> {
+              while (!ready) {
+                spinUntil(System.nanoTime() + 150_000_000);
+                LockSupport.parkNanos(850_000_000);
+              }
+            })
+        .start();
+  }
+
+  private static void spinUntil(long deadlineNanos) {
+    while (System.nanoTime() < deadlineNanos) {
+      staticCount++;
+    }
+  }
+
   /** Each invocation of the inner loop has the same states. */
   public static void countAroundEqualLoops(Path directory) {
     for (long count = 0; !ready; count++) {
@@ -310,6 +349,47 @@ public final class LoopingLibrary {
         .start();
     if (!finished.await(5, TimeUnit.SECONDS)) {
       throw new IllegalStateException("the loop timed out");
+    }
+  }
+
+  /** The endless loop has spent its budget before the finite one begins. */
+  public static void awaitLoopBesideEndlessLoop(Path directory) throws InterruptedException {
+    new Thread(
+            () -> {
+              for (long count = 1; count > 0 && System.nanoTime() != -1; count++) {}
+            })
+        .start();
+    Thread.sleep(2_000);
+    awaitLoopWithTimeout(directory);
+  }
+
+  public static void passTimeoutToAnotherThread(Path directory) throws InterruptedException {
+    CountDownLatch finished = new CountDownLatch(1);
+    startWorker(new AtomicLong(20_000), finished);
+    Thread timer = new Thread(() -> LockSupport.parkNanos(4_000_000_000L));
+    timer.start();
+    timer.join();
+    if (finished.getCount() > 0) {
+      throw new IllegalStateException("the workers timed out");
+    }
+  }
+
+  public static void timeOutBesideFiniteLoop(Path directory) throws InterruptedException {
+    new Thread(() -> advanceInSynchronizingCallee(directory)).start();
+    if (!new CountDownLatch(1).await(2, TimeUnit.SECONDS)) {
+      throw new IllegalStateException("the latch timed out");
+    }
+  }
+
+  /** Stands for a race that any change of timing hides. */
+  public static void failOnlyIfBusyWaitIsSlow(Path directory) {
+    long deadlineNanos = System.nanoTime() + 300_000_000L;
+    long pollCount = 0;
+    while (System.nanoTime() < deadlineNanos) {
+      pollCount++;
+    }
+    if (pollCount < 1_000_000) {
+      throw new IllegalStateException("the state is invalid after " + pollCount + " polls");
     }
   }
 

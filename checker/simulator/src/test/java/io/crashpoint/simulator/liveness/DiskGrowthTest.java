@@ -36,11 +36,22 @@ class DiskGrowthTest {
     assertThat(countSteps(time -> createSamples(9, LARGEST_BYTES + 100 * time, 3, 500))).isZero();
   }
 
+  @Test
+  void ignoresLaggingNodeThatAppendsTheEntriesOfNewLeaders() {
+    assertThat(
+            countSteps(
+                time ->
+                    List.of(
+                        new DiskGrowth.Sample(0, 9, false, () -> LARGEST_BYTES),
+                        new DiskGrowth.Sample(1, 8, false, () -> 100 * time))))
+        .isZero();
+  }
+
   private static List<DiskGrowth.Sample> createSamples(
       long leaderIndex, long leaderBytes, long followerIndex, long followerBytes) {
     return List.of(
-        new DiskGrowth.Sample(0, leaderIndex, () -> leaderBytes),
-        new DiskGrowth.Sample(1, followerIndex, () -> followerBytes));
+        new DiskGrowth.Sample(0, leaderIndex, true, () -> leaderBytes),
+        new DiskGrowth.Sample(1, followerIndex, true, () -> followerBytes));
   }
 
   private static long countSteps(LongFunction<List<DiskGrowth.Sample>> samplesByTime) {

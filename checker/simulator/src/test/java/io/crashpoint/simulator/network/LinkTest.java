@@ -67,6 +67,23 @@ class LinkTest {
     assertThat(departed).hasSize(sentCount);
   }
 
+  @Test
+  void admitsFewDuplicatesWithoutProgressAndNoneWhileSaturated() {
+    assertThat(countAdmittedDuplicates()).isEqualTo(Link.MAX_DUPLICATE_COUNT);
+    progressMark++;
+    assertThat(countAdmittedDuplicates()).isEqualTo(Link.MAX_DUPLICATE_COUNT);
+    context.queue().advanceTime(context.getElectionTimeouts(1));
+    assertThat(link.admitDuplicate()).isTrue();
+
+    saturateLink();
+
+    assertThat(countAdmittedDuplicates()).isZero();
+  }
+
+  private long countAdmittedDuplicates() {
+    return IntStream.range(0, 1_000).filter(index -> link.admitDuplicate()).count();
+  }
+
   private void saturateLink() {
     while (departed.size() == sentCount && sentCount < 1_000_000) {
       sendMessages(1);

@@ -11,6 +11,11 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.LoopingLibrary;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -87,6 +92,8 @@ class LongLoopTest {
     "simulated, advanceInSynchronizingCallee",
     "simulated, awaitMapValue",
     "simulated, awaitDeadline",
+    "simulated, rereadUntilDeadline",
+    "simulated, computeBesideRepeatedWaits",
     "simulated, carryValueWhileWaiting",
     "simulated, pollOftenWhileWaiting",
     "simulated, writeWhileWorkersRestart",
@@ -112,31 +119,46 @@ class LongLoopTest {
     assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.PASS);
   }
 
-  @Test
-  void timeoutDuringSlowedHandoffsIsInconclusive() {
-    RunOutcome outcome = runProgram("simulated", "awaitHandoffsWithTimeout", "");
+  @ParameterizedTest
+  @CsvSource({
+    "awaitHandoffsWithTimeout, threads that kept waking each other",
+    "passTimeoutToAnotherThread, threads that kept waking each other",
+    "awaitLoopWithTimeout, a loop in LoopingLibrary.advanceInSynchronizingCallee",
+    "awaitLoopBesideEndlessLoop, a loop in LoopingLibrary.advanceInSynchronizingCallee"
+  })
+  void timeoutThatASlowedLoopCausesIsInconclusive(String program, String expectedCause) {
+    RunOutcome outcome = runProgram("simulated", program, "");
 
     assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
-    assertThat(outcome.message()).contains("slowed down", "the workers timed out");
+    assertThat(outcome.violation()).isNull();
+    assertThat(outcome.message()).contains("slows down " + expectedCause, "timed out");
   }
 
   @ParameterizedTest
   @CsvSource({
     "timeOutAfterHandoffs, NODE_FAILED",
     "failDuringHandoffs, NODE_FAILED",
-    "awaitEndlessWorkers, NO_PROGRESS"
+    "timeOutBesideFiniteLoop, NODE_FAILED",
+    "failOnlyIfBusyWaitIsSlow, NODE_FAILED",
+    "awaitEndlessWorkers, NO_PROGRESS",
+    "blockBesideRepeatedWaits, NO_PROGRESS"
   })
-  void failureThatSlowedHandoffsCannotExplainIsAViolation(String program, Rule expectedRule) {
+  void failureThatASlowedLoopCannotExplainIsAViolation(String program, Rule expectedRule) {
     assertThat(runProgram("simulated", program, "").violation().rule()).isEqualTo(expectedRule);
   }
 
-  /** The correct verdict is a pass: journal/bugs/slowed-loop-expires-a-timeout.md. */
   @Test
-  void timeoutDuringASlowedLoopIsAViolationBecauseOfOpenBug() {
-    RunOutcome outcome = runProgram("simulated", "awaitLoopWithTimeout", "");
+  void timeoutThatASlowedLoopCausesInARecoveryIsInconclusive() {
+    RunOutcome outcome = runInRecovery("awaitLoopWithTimeout");
 
-    assertThat(outcome.verdict()).isEqualTo(Verdict.VIOLATION);
-    assertThat(outcome.violation().message()).contains("the loop timed out");
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("slows down a loop in", "during recovery");
+  }
+
+  @Test
+  void failedRecoveryThatASlowedLoopCannotExplainIsAViolation() {
+    assertThat(runInRecovery("timeOutBesideFiniteLoop").violation().rule())
+        .isEqualTo(Rule.CANNOT_RESTART);
   }
 
   @Test
@@ -163,20 +185,35 @@ class LongLoopTest {
 
   private static RunOutcome runScript(String mode, String program, String yaml) {
     LoadedTarget target = FakeRuns.loadTarget("threads=" + mode, List.of(LoopingLibrary.class));
-    FakeTarget adapter =
-        new FakeTarget(
-            environment -> {
-              try {
-                target
-                    .getClassLoader()
-                    .loadClass(LoopingLibrary.class.getName())
-                    .getMethod(program, Path.class)
-                    .invoke(null, environment.getDataDirectory());
-              } catch (ReflectiveOperationException exception) {
-                throw new IllegalStateException(exception);
-              }
-            });
+    FakeTarget adapter = new FakeTarget(environment -> callProgram(target, program, environment));
     return Simulation.runScenario(
         target.withTarget(adapter), FakeRuns.createScenario(yaml), RunListener.NONE);
+  }
+
+  private static RunOutcome runInRecovery(String program) {
+    LoadedTarget target = FakeRuns.loadTarget("threads=simulated", List.of(LoopingLibrary.class));
+    Target adapter =
+        new ForwardingTarget(new FakeTarget()) {
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            callProgram(target, program, environment);
+            return super.startNode(environment);
+          }
+        };
+    return Simulation.runScenario(
+        target.withTarget(adapter), FakeRuns.createScenario("steps: [settle]"), RunListener.NONE);
+  }
+
+  private static void callProgram(
+      LoadedTarget target, String program, NodeEnvironment environment) {
+    try {
+      target
+          .getClassLoader()
+          .loadClass(LoopingLibrary.class.getName())
+          .getMethod(program, Path.class)
+          .invoke(null, environment.getDataDirectory());
+    } catch (ReflectiveOperationException exception) {
+      throw new IllegalStateException(exception);
+    }
   }
 }

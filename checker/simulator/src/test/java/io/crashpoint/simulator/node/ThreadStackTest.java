@@ -10,14 +10,26 @@ import io.crashpoint.simulator.fake.StackLibrary;
 import io.crashpoint.simulator.recording.RunListener;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ThreadStackTest {
-  @Test
-  void stackOmitsTheFramesOfTheChecker() {
+  @ParameterizedTest
+  @CsvSource({
+    "simulated, readThreadStack",
+    "none, readExceptionStack",
+    "executors, readExceptionStack",
+    "simulated, readExceptionStack",
+    "none, printException",
+    "none, serializeException",
+    "none, walkStack",
+    "simulated, visitFrames",
+    "none, printOverridingException"
+  })
+  void stackOmitsTheCallersOfTheSimulation(String mode, String program) {
     LoadedTarget target =
-        FakeRuns.loadTarget("threads=simulated", List.of(StackLibrary.class.getNestMembers()));
-    List<StackTraceElement> frames = new ArrayList<>();
+        FakeRuns.loadTarget("threads=" + mode, List.of(StackLibrary.class.getNestMembers()));
+    List<String> texts = new ArrayList<>();
     FakeTarget adapter =
         new FakeTarget(
             environment -> {
@@ -25,8 +37,8 @@ class ThreadStackTest {
                 target
                     .getClassLoader()
                     .loadClass(StackLibrary.class.getName())
-                    .getMethod("recordStack", List.class)
-                    .invoke(null, frames);
+                    .getMethod(program, List.class)
+                    .invoke(null, texts);
               } catch (ReflectiveOperationException exception) {
                 throw new IllegalStateException(exception);
               }
@@ -35,7 +47,9 @@ class ThreadStackTest {
     Simulation.runScenario(
         target.withTarget(adapter), FakeRuns.createScenario("steps: [settle]"), RunListener.NONE);
 
-    assertThat(frames.stream().map(StackTraceElement::getClassName).distinct())
-        .containsExactly(Thread.class.getName(), StackLibrary.class.getName());
+    assertThat(texts).isNotEmpty();
+    assertThat(texts.get(0))
+        .contains("StackLibrary")
+        .doesNotContain(Simulation.class.getName(), "EventQueue", "org.junit", "jdk.internal");
   }
 }

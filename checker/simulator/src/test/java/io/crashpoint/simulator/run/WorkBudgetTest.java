@@ -2,12 +2,19 @@ package io.crashpoint.simulator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.StateDigest;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class WorkBudgetTest {
   private static final long HEARTBEAT_MICROS = 50_000;
@@ -54,6 +61,35 @@ class WorkBudgetTest {
         index -> index % 50 == 0 ? new Event.Applied(index, 1, 1) : createRestore(7, 20_000_000);
 
     assertThat(chargeEvents(100_000, 0, traffic)).isEqualTo(100_000);
+  }
+
+  /** Node 0 applies a command after each chunk of 1 MB that it sends to {@code receiver}. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, true", "0, 1, false", "1, 100000, false"})
+  void onlyItsReceiversProgressAndTimePayForAChunk(
+      int receiver, long intervalMicros, boolean expectedLivelock) {
+    Scenario scenario = context.scenario();
+    Settings settings =
+        scenario
+            .settings()
+            .withValue(ClusterSettings.SNAPSHOT_BYTES, 1_000_000L)
+            .withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, 1_000_000L);
+    RunContext large =
+        RunContext.create(FakeRuns.TARGET, scenario.withSettings(settings), new PagePool(0));
+    WorkBudget largeBudget = new WorkBudget(large);
+    Message chunk = new Message(Message.Kind.SNAPSHOT_CHUNK, 1, 1, 1, false);
+    int extensionCount = 0;
+
+    for (int index = 1; index < 50_000 && !large.queue().isHalted(); index++) {
+      largeBudget.chargeEvent(0, new Event.MessageSent(index, receiver, chunk));
+      largeBudget.chargeEvent(receiver, new Event.MessageReceived(index, 0, chunk));
+      largeBudget.chargeEvent(0, new Event.Applied(index, 1, 1));
+      large.queue().advanceTime(intervalMicros);
+      extensionCount += largeBudget.extendBudget() ? 1 : 0;
+    }
+
+    assertThat(large.queue().isWorkLimitExceeded()).isEqualTo(expectedLivelock);
+    assertThat(extensionCount).isEqualTo(expectedLivelock ? WorkBudget.MAX_EXTENSION_COUNT : 0);
   }
 
   @Test

@@ -24,7 +24,7 @@ class FullSizeFillerTest {
     ConsensusGroup group = cluster.addFirstGroup();
     StepRunner runner = new StepRunner(context, group, new Clients(context, group), recorder);
     List<Step> steps = new ArrayList<>();
-    new FullSizeFiller(context, group, recorder.getStatistics(), steps::add).fillRun();
+    new FullSizeFiller(context, group, recorder.getStatistics(), steps::add).fillRun(false);
     List<Step> crashes = steps.stream().filter(Step.Crash.class::isInstance).toList();
     crashes.forEach(crash -> runner.runStep(crash, 0));
 

@@ -72,7 +72,8 @@ public final class Attributor {
     symptom = createSymptom(violation, history.getContext(), outcome);
     checkpoints = history.listCheckpoints();
     trials = new CrashTrials(target, scenario, history, symptom);
-    errorTrials = new ErrorTrials(target, scenario, history, symptom);
+    errorTrials =
+        new ErrorTrials(target, scenario, history, symptom, outcome.statistics().getWork());
   }
 
   private static Symptom createSymptom(
@@ -438,8 +439,15 @@ public final class Attributor {
             last,
             checkpoint ->
                 trials.isViolated(checkpoint, CrashTrials.KILL) || trials.isUndecided(checkpoint));
-    while (start < last && trials.isUndecided(checkpoints.get(start))) {
-      start++;
+    // Beyond the linear steps, the end of the hidden part is found by bisection too.
+    int decided = last;
+    for (int step = 0; start < decided; step++) {
+      int index = step < LINEAR_STEP_COUNT ? start : (start + decided) / 2;
+      if (trials.isUndecided(checkpoints.get(index))) {
+        start = index + 1;
+      } else {
+        decided = index;
+      }
     }
     return start;
   }

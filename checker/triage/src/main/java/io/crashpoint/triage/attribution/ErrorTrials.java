@@ -2,6 +2,7 @@ package io.crashpoint.triage.attribution;
 
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.PagePool;
 import io.crashpoint.model.Violation;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.setting.FaultKind;
@@ -11,7 +12,10 @@ import io.crashpoint.scenario.step.Phase;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.FaultPolicy;
+import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.triage.probe.BoundedReplay;
+import io.crashpoint.triage.probe.EventLimitException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +33,9 @@ final class ErrorTrials {
   /** A reseeded run may be full-size, or repeat a fault cycle 128 times. */
   private static final long MAX_REPLAY_WORK = 8_000_000;
 
+  /** A replay may reach the window much later than a short violating run did. */
+  private static final long EXTRA_REPLAY_WORK = 1_500_000;
+
   private static final int SECTOR_BYTES = 512;
   private static final FaultEffect POWER_LOSS = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
 
@@ -39,9 +46,13 @@ final class ErrorTrials {
   private final Scenario scenario;
   private final NodeHistory history;
   private final Symptom symptom;
+  private final long maxWorkPerReplay;
   private long replayWork;
 
-  ErrorTrials(LoadedTarget target, Scenario scenario, NodeHistory history, Symptom symptom) {
+  /** {@code runWork} is that of the violating run. */
+  ErrorTrials(
+      LoadedTarget target, Scenario scenario, NodeHistory history, Symptom symptom, long runWork) {
+    maxWorkPerReplay = 2 * runWork + EXTRA_REPLAY_WORK;
     this.target = target;
     this.scenario = scenario;
     this.history = history;
@@ -155,7 +166,10 @@ final class ErrorTrials {
         : actual != null && actual.getAddress().equals(expected.getAddress());
   }
 
-  /** Records {@code node} up to the event of {@code end}, or for null up to any violation. */
+  /**
+   * Records {@code node} up to the event of {@code end}, or for null up to any violation. A replay
+   * that goes on into a stall is cut off, and its checkpoints so far are tested.
+   */
   private boolean hasWindow(
       Scenario replayed,
       int node,
@@ -164,7 +178,14 @@ final class ErrorTrials {
       Predicate<Checkpoint> isEligible) {
     NodeHistory control =
         new NodeHistory(target, replayed, node, new ViolationContext(target, end));
-    replayWork += Simulation.runScenario(target, replayed, control).statistics().getWork();
+    RunContext context = RunContext.create(target, replayed, new PagePool(0));
+    control.setLimit(() -> context.queue().getWork() > maxWorkPerReplay);
+    try {
+      replayWork +=
+          Simulation.runScenario(context, control, FaultPolicy.NONE, false).statistics().getWork();
+    } catch (EventLimitException exception) {
+      replayWork += maxWorkPerReplay;
+    }
     return hasWindow(replayed, control, window, isEligible);
   }
 

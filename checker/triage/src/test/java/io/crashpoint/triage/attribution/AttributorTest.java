@@ -14,6 +14,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.simulator.run.RunProgress;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.NodeObserver;
@@ -39,6 +40,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
@@ -244,8 +246,10 @@ class AttributorTest {
         .isEqualTo("mishandled-error on identity.tmp: cannot-restart");
   }
 
-  @Test
-  void errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect() {
+  /** The replays without the error pass the restart, and would go on through the later steps. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", {wait: 1h}, {wait: 1h}"})
+  void errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect(String laterSteps) {
     LoadedTarget target =
         raft.withTarget(
             new ForwardingTarget(addBug(storage -> {}).getTarget()) {
@@ -259,13 +263,19 @@ class AttributorTest {
               }
             });
 
-    Cause cause =
-        findCause(
-            target,
-            "steps: [elect, {wait: 3s}, "
-                + KILL
-                + "]\n"
-                + formatFault(1, "unused", "write", "eio"));
+    AtomicInteger reportCount = new AtomicInteger();
+    Cause cause;
+    try (RunProgress unused =
+        new RunProgress(() -> assertThat(reportCount.incrementAndGet()).isLessThan(20_000))) {
+      cause =
+          findCause(
+              target,
+              "steps: [elect, {wait: 3s}, "
+                  + KILL
+                  + laterSteps
+                  + "]\n"
+                  + formatFault(1, "unused", "write", "eio"));
+    }
 
     assertThat(cause.title()).isEqualTo("Cause unknown: a node cannot restart");
     assertThat(cause.signature()).startsWith("mishandled-error");

@@ -23,7 +23,7 @@ public final class SqliteDatabase implements Database {
   SqliteDatabase(String url) {
     location = url.substring(URL_PREFIX.length()).replaceFirst("\\?.*", "");
     try {
-      connection = openConnection(url);
+      connection = openLedgerFile(url);
       Transaction statements = createTransaction(connection, Transaction.Interceptor.NONE);
       statements
           .queryFirst("PRAGMA database_list", row -> row.getString("file"))
@@ -51,12 +51,32 @@ public final class SqliteDatabase implements Database {
 
   /** Unlike the constructor, keeps the journal mode and the permissions of the file. */
   static <T> T readFile(String url, Work<T> work) {
-    try (Connection connection = openConnection(url)) {
+    try (Connection connection = openLedgerFile(url)) {
       Transaction transaction = createTransaction(connection, Transaction.Interceptor.NONE);
       transaction.executeUpdate("BEGIN");
       return work.runStatements(transaction);
     } catch (SQLException exception) {
       throw new LedgerException(url.substring(URL_PREFIX.length()), exception);
+    }
+  }
+
+  /**
+   * Refuses the state machine of a replica: it is not synced, and holds only the names of files.
+   */
+  private static Connection openLedgerFile(String url) throws SQLException {
+    Connection connection = openConnection(url);
+    try {
+      if (createTransaction(connection, Transaction.Interceptor.NONE)
+          .queryFirst("SELECT 1 FROM sqlite_schema WHERE name = 'command_part'", row -> true)
+          .isPresent()) {
+        throw new IllegalArgumentException(
+            url.substring(URL_PREFIX.length())
+                + " is a replica's working copy, and no complete ledger; pass the whole --state directory to `fleet init --from`");
+      }
+      return connection;
+    } catch (SQLException | IllegalArgumentException exception) {
+      connection.close();
+      throw exception;
     }
   }
 

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
  */
 public final class ThrottledDatabase implements Database {
   /** Below the timeout of every client, so that no transaction starts for one that has left. */
-  private static final long QUEUE_TIMEOUT_SECONDS = 10;
+  static final long QUEUE_TIMEOUT_SECONDS = 10;
 
   private final Database database;
   private final Semaphore connectionPermits;
@@ -65,7 +65,7 @@ public final class ThrottledDatabase implements Database {
     }
   }
 
-  private static LedgerException createOverloadException() {
+  static LedgerException createOverloadException() {
     return new LedgerException(
         "this coordinator",
         new SQLTimeoutException(

@@ -110,6 +110,8 @@ public final class Exchange {
    * @param cancelledTasks those whose results are not needed any more
    * @param overdueTasks those whose current step must fail, since it outlasts the end of the search
    * @param revisions of the running campaigns that the request or {@code leases} name
+   * @param servedMillis by campaign, as in {@code revisions}, the time that counts against its
+   *     limit
    * @param heartbeatMillis the time after which a busy worker sends its next request
    * @param ignored whether the ledger already had this request or a later one of the worker. The
    *     response then lacks what the ledger decided, so the worker must not act on it.
@@ -121,6 +123,7 @@ public final class Exchange {
       List<TaskKey> cancelledTasks,
       List<TaskKey> overdueTasks,
       Map<String, Revision> revisions,
+      Map<String, Long> servedMillis,
       long heartbeatMillis,
       boolean ignored) {
     /** Returns whether the response of a later cycle to the same request can replace this one. */

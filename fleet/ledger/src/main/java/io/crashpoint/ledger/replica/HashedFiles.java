@@ -14,6 +14,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class HashedFiles {
 
   private final Path directory;
 
+  /** The files whose last read failed. They are not deleted, since the error may be transient. */
+  private final Set<String> unreadableHashes = ConcurrentHashMap.newKeySet();
+
   /** Creates {@code directory} if necessary, and deletes what interrupted writes have left. */
   HashedFiles(Path directory) throws IOException {
     this.directory = directory;
@@ -56,6 +60,10 @@ public final class HashedFiles {
 
   Set<String> listHashes() throws IOException {
     return listHashes(directory);
+  }
+
+  boolean isUnreadable(String hash) {
+    return unreadableHashes.contains(hash);
   }
 
   public boolean hasFile(String hash) {
@@ -81,6 +89,7 @@ public final class HashedFiles {
       }
       AtomicFiles.syncPath(temporaryFile);
       Files.move(temporaryFile, locateFile(hash), StandardCopyOption.ATOMIC_MOVE);
+      unreadableHashes.remove(hash);
       AtomicFiles.syncPath(directory);
     } finally {
       Files.deleteIfExists(temporaryFile);
@@ -104,14 +113,24 @@ public final class HashedFiles {
     }
   }
 
-  /** Returns null if the file is missing. A damaged one is deleted, so that it is fetched again. */
+  /**
+   * Returns null if the file is missing or unreadable. One with other content is deleted, so that
+   * it is fetched again.
+   */
   public byte @Nullable [] readFile(String hash) throws IOException {
     byte[] content;
     try {
       content = Files.readAllBytes(locateFile(hash));
     } catch (NoSuchFileException missing) {
       return null;
+    } catch (IOException exception) {
+      if (unreadableHashes.add(hash)) {
+        LoggerFactory.getLogger(HashedFiles.class)
+            .warn("cannot read {}: {}", locateFile(hash), exception.toString());
+      }
+      return null;
     }
+    unreadableHashes.remove(hash);
     if (ArtifactTable.computeHash(content).equals(hash)) {
       return content;
     }

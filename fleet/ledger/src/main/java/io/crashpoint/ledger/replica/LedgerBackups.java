@@ -14,10 +14,8 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.UUID;
@@ -29,6 +27,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates the directories of a new cluster. A backup is a ZIP file with the Raft library's backup
@@ -94,28 +93,41 @@ public final class LedgerBackups {
   public void formatDirectories() throws IOException {
     for (int memberId = 0; memberId < directories.size(); memberId++) {
       RaftNode.formatStorage(clusterId, memberId, createRaftDirectory(memberId), getVoters());
-      copyFiles(List.of(), directories.get(memberId));
+      copyIntactFiles(List.of(), directories.get(memberId));
     }
   }
 
-  /** Restores a backup that {@link ReplicatedDatabase#writeBackup} wrote. */
-  public void restoreArchive(Path archive) throws IOException {
+  /**
+   * Restores a backup that {@link ReplicatedDatabase#writeBackup} wrote.
+   *
+   * @return see {@link #restoreDirectories}
+   */
+  public SortedSet<String> restoreArchive(Path archive) throws IOException, InterruptedException {
     verifyArchive(archive);
     try (FileSystem zip = FileSystems.newFileSystem(archive);
         InputStream log = Files.newInputStream(zip.getPath(LOG_ENTRY))) {
       Backups.saveBackup(log, temporaryDirectory.resolve(LOG_ENTRY));
-      restoreMembers(List.of(zip.getPath("/")));
+      return restoreWithIntactFiles(List.of(zip.getPath("/")));
     }
   }
 
   /**
    * Restores the newest history in the directories of stopped replicas, which stay unchanged.
    *
-   * @return the ids of the campaigns that are omitted, because no source has one of their files
+   * @return the ids of the campaigns that are omitted, because no source has an intact copy of one
+   *     of their files
    */
   public SortedSet<String> restoreDirectories(List<Path> sources)
       throws IOException, InterruptedException {
     exportDirectories(sources);
+    return restoreWithIntactFiles(sources);
+  }
+
+  /** Restores the saved history, without the rows whose files {@code sources} cannot provide. */
+  private SortedSet<String> restoreWithIntactFiles(List<Path> sources)
+      throws IOException, InterruptedException {
+    Path firstDirectory = PrivateDirectories.createDirectory(directories.get(0));
+    Set<String> intactHashes = copyIntactFiles(sources, firstDirectory);
     Path directory = temporaryDirectory.resolve("inspected");
     UUID temporaryId = UUID.randomUUID();
     new LedgerBackups(List.of(directory), temporaryDirectory, temporaryId)
@@ -123,14 +135,11 @@ public final class LedgerBackups {
     SortedSet<String> campaignIds;
     try (ReplicatedDatabase database = openOnlyReplica(temporaryId, directory)) {
       Set<String> lostHashes = new HashSet<>(database.listNamedHashes());
-      for (Path source : sources) {
-        lostHashes.removeAll(
-            HashedFiles.listHashes(source.resolve(ReplicatedDatabase.FILE_DIRECTORY)));
-      }
+      lostHashes.removeAll(intactHashes);
       campaignIds = LostFiles.deleteOwners(database, lostHashes);
     }
     exportDirectories(List.of(directory));
-    restoreMembers(sources);
+    restoreMembers(List.of(firstDirectory));
     return campaignIds;
   }
 
@@ -155,13 +164,14 @@ public final class LedgerBackups {
     restoreMembers(List.of(directory));
   }
 
-  /** Starts the replica of a cluster of one, and returns once it leads. */
+  /** Starts the replica of a cluster of one, and returns once it has applied its whole log. */
   private static ReplicatedDatabase openOnlyReplica(UUID clusterId, Path directory)
       throws IOException, InterruptedException {
     ReplicatedDatabase database =
         new ReplicatedDatabase(
             new Membership(clusterId, 0, 1), directory, message -> {}, new NoPeers());
-    while (database.getLeadership().leaderId() != 0) {
+    // A replica leads before it has applied its log, which can outlast the timeout of a request.
+    while (database.getLeadership().leaderId() != 0 || !database.waitUntilApplied()) {
       if (database.getFailure().isDone()) {
         database.close();
         throw new IOException("cannot open " + directory, database.getFailure().join());
@@ -179,30 +189,31 @@ public final class LedgerBackups {
           memberId,
           createRaftDirectory(memberId),
           getVoters());
-      copyFiles(sources, directories.get(memberId));
+      copyIntactFiles(sources, directories.get(memberId));
     }
   }
 
-  /** A file that is damaged in one source is taken from another. */
-  private static void copyFiles(List<Path> sources, Path directory) throws IOException {
+  /**
+   * Returns the hashes that {@code directory} then holds. A file that is damaged in one source is
+   * taken from another.
+   */
+  private static Set<String> copyIntactFiles(List<Path> sources, Path directory)
+      throws IOException {
     HashedFiles files = new HashedFiles(directory.resolve(ReplicatedDatabase.FILE_DIRECTORY));
-    Map<String, IOException> failures = new HashMap<>();
     for (Path source : sources) {
       Path fileDirectory = source.resolve(ReplicatedDatabase.FILE_DIRECTORY);
       for (String hash : HashedFiles.listHashes(fileDirectory)) {
         if (!files.hasFile(hash)) {
-          try (InputStream content = Files.newInputStream(fileDirectory.resolve(hash))) {
+          Path file = fileDirectory.resolve(hash);
+          try (InputStream content = Files.newInputStream(file)) {
             files.saveFile(hash, content);
-            failures.remove(hash);
-          } catch (IOException exception) {
-            failures.put(hash, exception);
+          } catch (HashedFiles.ContentException exception) {
+            LoggerFactory.getLogger(LedgerBackups.class).warn("skipping the damaged {}", file);
           }
         }
       }
     }
-    if (!failures.isEmpty()) {
-      throw failures.values().iterator().next();
-    }
+    return files.listHashes();
   }
 
   private Path createRaftDirectory(int memberId) throws IOException {

@@ -8,18 +8,31 @@ import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Submission;
 import java.io.OutputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 final class LostFilesTest {
-  @Test
-  void restoreOmitsOnlyCampaignsThatLackFile(@TempDir Path directory) throws Exception {
+  enum Loss {
+    MISSING_IN_DIRECTORY,
+    DAMAGED_IN_DIRECTORY,
+    MISSING_IN_ARCHIVE
+  }
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @EnumSource(Loss.class)
+  void restoreOmitsOnlyCampaignsThatLackFile(Loss loss) throws Exception {
     Path source;
+    Path archive = directory.resolve("backup.zip");
     try (TestReplicas replicas = new TestReplicas(directory.resolve("source"), 1)) {
       replicas.getBackups().formatDirectories();
       ReplicatedDatabase database = replicas.startMembers();
@@ -28,15 +41,29 @@ final class LostFilesTest {
       submitCampaign(ledger, "aaaaaaaaaaaa", createContent(1), createContent(2));
       submitCampaign(ledger, "bbbbbbbbbbbb", createContent(3), createContent(4));
       submitCampaign(ledger, "cccccccccccc", createContent(5), createContent(6));
-      for (int value : List.of(1, 4)) {
-        String hash = ArtifactTable.computeHash(createContent(value));
-        Files.delete(database.getFileReplicator().getFiles().locateFile(hash));
+      if (loss == Loss.MISSING_IN_ARCHIVE) {
+        database.writeBackup(Files.newOutputStream(archive));
       }
       source = replicas.getDirectory(0);
     }
+    for (int value : List.of(1, 4)) {
+      String name = "files/" + ArtifactTable.computeHash(createContent(value));
+      switch (loss) {
+        case MISSING_IN_DIRECTORY -> Files.delete(source.resolve(name));
+        case DAMAGED_IN_DIRECTORY -> Files.write(source.resolve(name), createContent(0));
+        case MISSING_IN_ARCHIVE -> {
+          try (FileSystem zip = FileSystems.newFileSystem(archive)) {
+            Files.delete(zip.getPath(name));
+          }
+        }
+      }
+    }
 
     try (TestReplicas restored = new TestReplicas(directory.resolve("restored"), 3)) {
-      assertThat(restored.getBackups().restoreDirectories(List.of(source)))
+      assertThat(
+              loss == Loss.MISSING_IN_ARCHIVE
+                  ? restored.getBackups().restoreArchive(archive)
+                  : restored.getBackups().restoreDirectories(List.of(source)))
           .containsExactly("aaaaaaaaaaaa", "bbbbbbbbbbbb");
       ReplicatedDatabase database = restored.startMembers();
       restored.waitUntilReady(database.getMembership().memberId());

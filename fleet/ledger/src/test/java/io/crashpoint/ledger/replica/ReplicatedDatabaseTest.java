@@ -23,6 +23,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three replicas of one table. */
 final class ReplicatedDatabaseTest {
@@ -306,6 +308,41 @@ final class ReplicatedDatabaseTest {
     leader.synchronizeFiles();
     leader.synchronizeFiles();
     assertThat(file).hasBinaryContent(createLargeContent(1));
+  }
+
+  /** A link to a directory fails each read, as a bad sector does. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void replacesUnreadableFile(boolean readByTransaction) throws Exception {
+    String hash = saveItem(leader, 1, createLargeContent(1));
+    Path file = leader.getFileReplicator().getFiles().locateFile(hash);
+    Files.delete(file);
+    Files.createSymbolicLink(file, directory);
+    if (readByTransaction) {
+      assertThat(listItems(leader)).containsExactly(createLargeContent(1));
+    } else {
+      leader.synchronizeFiles();
+      leader.synchronizeFiles();
+    }
+    assertThat(file).hasBinaryContent(createLargeContent(1));
+  }
+
+  @Test
+  void backupHoldsFileThatIsFoundDamagedMeanwhile() throws Exception {
+    HashedFiles files = leader.getFileReplicator().getFiles();
+    String damagedHash = saveItem(leader, 1, createLargeContent(1));
+    Files.delete(files.locateFile(saveItem(leader, 2, createLargeContent(2))));
+    Files.write(files.locateFile(damagedHash), new byte[1]);
+    replicas.fetchListener = () -> assertThat(leader.findLocalValue(damagedHash)).isEmpty();
+    Path archive = directory.resolve("backup");
+    try (OutputStream output = Files.newOutputStream(archive)) {
+      leader.writeBackup(output);
+    }
+    try (TestReplicas restored = new TestReplicas(directory.resolve("restored"), 1)) {
+      restored.getBackups().restoreArchive(archive);
+      assertThat(listItems(restored.startMembers()))
+          .containsExactly(createLargeContent(1), createLargeContent(2));
+    }
   }
 
   @Test

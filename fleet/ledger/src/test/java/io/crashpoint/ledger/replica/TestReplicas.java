@@ -31,6 +31,9 @@ public final class TestReplicas implements AutoCloseable {
   /** The members that get Raft messages, but neither store nor serve files. */
   final Set<Integer> fileFaultIds = ConcurrentHashMap.newKeySet();
 
+  /** Runs before a member fetches a file. */
+  volatile Runnable fetchListener = () -> {};
+
   private final UUID clusterId = UUID.randomUUID();
   private final List<Path> directories;
   private final Map<Integer, ReplicatedDatabase> members = new ConcurrentHashMap<>();
@@ -197,6 +200,7 @@ public final class TestReplicas implements AutoCloseable {
 
     @Override
     public byte[] fetchFile(String hash) throws IOException {
+      fetchListener.run();
       return membership.listPeerIds().stream()
           .flatMap(
               peerId -> findFilePeer(peerId).flatMap(peer -> peer.findLocalValue(hash)).stream())

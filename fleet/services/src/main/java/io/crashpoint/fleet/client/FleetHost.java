@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -146,6 +147,16 @@ public final class FleetHost implements CampaignHost, AutoCloseable {
   @Override
   public byte[] readArtifact(String hash) throws IOException {
     return transferArtifact(() -> client.fetchArtifact(hash));
+  }
+
+  @Override
+  public List<byte[]> readArtifacts(List<String> hashes) throws IOException {
+    List<byte[]> contents = new ArrayList<>();
+    while (contents.size() < hashes.size()) {
+      List<String> remaining = hashes.subList(contents.size(), hashes.size());
+      contents.addAll(transferArtifact(() -> client.fetchArtifactPage(remaining)));
+    }
+    return contents;
   }
 
   @Override

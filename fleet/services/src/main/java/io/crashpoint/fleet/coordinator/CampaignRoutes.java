@@ -8,6 +8,7 @@ import io.crashpoint.task.Submission;
 import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.NotFoundResponse;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,15 @@ final class CampaignRoutes {
       status = ledger.campaigns().findDurableCampaign(status.id()).orElseThrow();
     }
     context.result(Codec.encodeValue(status));
+  }
+
+  void sendArtifactPage(Context context) {
+    List<String> hashes = List.of(Codec.decodeValue(context.bodyAsBytes(), String[].class));
+    List<byte[]> page = ledger.artifacts().findArtifactPage(hashes);
+    if (page.isEmpty() && !hashes.isEmpty()) {
+      throw new NotFoundResponse("no artifact has the hash " + hashes.get(0));
+    }
+    context.result(Codec.encodeValue(page));
   }
 
   void sendTask(Context context) {

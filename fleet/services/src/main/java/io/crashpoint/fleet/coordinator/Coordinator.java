@@ -210,6 +210,7 @@ public final class Coordinator implements AutoCloseable {
     CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
     addWriteRoute(config, "/v1/artifacts", Permission.SUBMIT, uploads::saveArtifact);
     addWriteRoute(config, "/v1/artifacts/{hash}/renew", Permission.SUBMIT, uploads::renewArtifact);
+    addWriteRoute(config, "/v1/artifact-pages", Permission.READ, campaigns::sendArtifactPage);
     addReadRoute(config, "/v1/artifacts/{hash}", Permission.READ, work::sendArtifact);
     addWriteRoute(
         config, "/v1/campaigns", Permission.SUBMIT, requireChecker(campaigns::submitCampaign));

@@ -201,7 +201,20 @@ public final class CoordinatorClient {
     ArtifactTable.checkHash(hash);
     // Any replica serves ARTIFACT_PATH, but only the leader can verify a team's token.
     String path = (token.isTeamToken() ? "artifacts/" : ARTIFACT_PATH) + hash;
-    byte[] content = sendRequest("GET", path, new byte[0], WORK_TIMEOUT);
+    return checkContent(hash, sendRequest("GET", path, new byte[0], WORK_TIMEOUT));
+  }
+
+  /** Returns the contents of the first of {@code hashes}; at least one. */
+  public List<byte[]> fetchArtifactPage(List<String> hashes)
+      throws IOException, InterruptedException {
+    byte[][] page = postValue("artifact-pages", hashes, byte[][].class);
+    for (int index = 0; index < page.length; index++) {
+      checkContent(hashes.get(index), page[index]);
+    }
+    return List.of(page);
+  }
+
+  private static byte[] checkContent(String hash, byte[] content) throws IOException {
     if (!ArtifactTable.computeHash(content).equals(hash)) {
       throw new IOException("the content of artifact " + hash + " does not have that hash");
     }

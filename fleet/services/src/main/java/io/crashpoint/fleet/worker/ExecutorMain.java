@@ -23,6 +23,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,6 +81,7 @@ public final class ExecutorMain {
           }
         });
     ExecutorMain executor = new ExecutorMain();
+    GcOverheadLimit.startChecks();
     try {
       executor.serveMessages();
     } catch (IOException inputClosed) {
@@ -107,16 +109,23 @@ public final class ExecutorMain {
                 start.lease(),
                 campaigns.computeIfAbsent(start.lease().campaignId(), OpenCampaign::new));
         execution.stopRequested = start.stopRequested();
+        execution.servedMillis = start.servedMillis();
         executions.put(start.lease().getKey(), execution);
         pool.execute(execution::executeTask);
       } else if (message instanceof ExecutorMessage.Stop stop) {
         Optional.ofNullable(executions.get(stop.key()))
             .ifPresent(execution -> execution.stopRequested = true);
+      } else if (message instanceof ExecutorMessage.ServedTime time) {
+        Optional.ofNullable(executions.get(time.key()))
+            .ifPresent(execution -> execution.servedMillis = time.servedMillis());
       } else if (message instanceof ExecutorMessage.Close close) {
         Optional.ofNullable(campaigns.remove(close.campaignId()))
             .ifPresent(campaign -> pool.execute(campaign::closeRunner));
-      } else if (message instanceof ExecutorMessage.ReleaseMemory) {
+      } else if (message instanceof ExecutorMessage.ReleaseMemory release) {
         campaigns.values().forEach(OpenCampaign::releaseMemory);
+        if (release.collectsHeap()) {
+          System.gc();
+        }
         NativeHeap.trimHeap();
       } else if (message instanceof ExecutorMessage.Reply reply) {
         Objects.requireNonNull(calls.remove(reply.callId())).complete(reply);
@@ -169,6 +178,7 @@ public final class ExecutorMain {
     private final Lease lease;
     private final OpenCampaign campaign;
     private volatile boolean stopRequested;
+    private volatile long servedMillis;
     private volatile String step = "";
 
     Execution(Lease lease, OpenCampaign campaign) {
@@ -246,6 +256,11 @@ public final class ExecutorMain {
     @Override
     public boolean isStopRequested() {
       return stopRequested;
+    }
+
+    @Override
+    public Duration getCampaignTime() {
+      return Duration.ofMillis(servedMillis);
     }
 
     @Override

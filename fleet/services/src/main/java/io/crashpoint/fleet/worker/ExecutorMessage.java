@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(ExecutorMessage.Start.class),
   @JsonSubTypes.Type(ExecutorMessage.Stop.class),
+  @JsonSubTypes.Type(ExecutorMessage.ServedTime.class),
   @JsonSubTypes.Type(ExecutorMessage.Close.class),
   @JsonSubTypes.Type(ExecutorMessage.ReleaseMemory.class),
   @JsonSubTypes.Type(ExecutorMessage.Reply.class),
@@ -28,16 +29,19 @@ import org.jspecify.annotations.Nullable;
 })
 sealed interface ExecutorMessage {
   /** From the worker: starts a task, which may be asked to stop from the start. */
-  record Start(Lease lease, boolean stopRequested) implements ExecutorMessage {}
+  record Start(Lease lease, boolean stopRequested, long servedMillis) implements ExecutorMessage {}
 
   /** From the worker: asks a task to return what it has. */
   record Stop(TaskKey key) implements ExecutorMessage {}
+
+  /** From the worker: the time that counts against the limit of a task's campaign. */
+  record ServedTime(TaskKey key, long servedMillis) implements ExecutorMessage {}
 
   /** From the worker: closes a campaign that has no running task. */
   record Close(String campaignId) implements ExecutorMessage {}
 
   /** From the worker: the executor approaches its memory limit. */
-  record ReleaseMemory() implements ExecutorMessage {}
+  record ReleaseMemory(boolean collectsHeap) implements ExecutorMessage {}
 
   /**
    * From the worker: answers a {@link Call}. With a {@code failureCause}, {@code content} is the

@@ -37,7 +37,8 @@ final class ExecutorProcess implements AutoCloseable {
    */
   private static final String START_SCRIPT = "trap '' HUP INT TERM; exec \"$@\" 3>&1 1>&2";
 
-  private static final int OUT_OF_MEMORY_STATUS = 3;
+  static final int OUT_OF_MEMORY_STATUS = 3;
+
   private static final Duration START_TIMEOUT = Duration.ofMinutes(10);
   private static final long WATCH_INTERVAL_MILLIS = 500;
   private static final long MEMORY_INTERVAL_MILLIS = 100;
@@ -45,6 +46,7 @@ final class ExecutorProcess implements AutoCloseable {
 
   private final Process process;
   private final CampaignTransfers transfers;
+  private final TimingLog timingLog;
   private final DataOutputStream output;
   private final Map<TaskKey, RunningTask> tasks = new ConcurrentHashMap<>();
   private final CompletableFuture<ExecutorMessage.Ready> readiness = new CompletableFuture<>();
@@ -66,6 +68,7 @@ final class ExecutorProcess implements AutoCloseable {
       Path temporaryDirectory)
       throws IOException {
     this.transfers = transfers;
+    timingLog = settings.timingLog();
 
     List<String> options =
         new ArrayList<>(List.of("-XX:-OmitStackTraceInFastThrow", "-XX:+ExitOnOutOfMemoryError"));
@@ -100,12 +103,14 @@ final class ExecutorProcess implements AutoCloseable {
     try {
       long limitBytes = MemoryBudget.computeExecutorLimit(readiness.get().heapBytes(), memoryBytes);
       long nextReleaseNanos = System.nanoTime();
+      MemoryPressure pressure = new MemoryPressure(limitBytes);
       while (!process.waitFor(MEMORY_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
         long usedBytes = memory.readBytes();
-        if (usedBytes > limitBytes * MemoryBudget.RELEASE_PERCENT / 100
-            && System.nanoTime() - nextReleaseNanos >= 0) {
+        boolean isCollectionDue = pressure.recordUse(usedBytes);
+        if (isCollectionDue
+            || (pressure.isHigh(usedBytes) && System.nanoTime() - nextReleaseNanos >= 0)) {
           nextReleaseNanos = System.nanoTime() + RELEASE_INTERVAL.toNanos();
-          sendMessage(new ExecutorMessage.ReleaseMemory());
+          sendMessage(new ExecutorMessage.ReleaseMemory(isCollectionDue));
         }
         if (usedBytes > limitBytes) {
           memoryMessage =
@@ -144,9 +149,12 @@ final class ExecutorProcess implements AutoCloseable {
   void executeTask(RunningTask task, Duration stepTimeout) throws InterruptedException {
     TaskKey key = task.lease.getKey();
     tasks.put(key, task);
+    timingLog.recordEvent(
+        TimingLog.Event.TASK_START, key.campaignId(), key.taskId(), task.lease.attempt());
     try {
       task.startLoading();
-      sendMessage(new ExecutorMessage.Start(task.lease, task.stopRequest.isDone()));
+      long sentMillis = task.servedMillis;
+      sendMessage(new ExecutorMessage.Start(task.lease, task.stopRequest.isDone(), sentMillis));
       task.stopRequest.thenRun(() -> sendMessage(new ExecutorMessage.Stop(key)));
       while (true) {
         if (!isAlive()) {
@@ -156,6 +164,10 @@ final class ExecutorProcess implements AutoCloseable {
           task.finish.get(WATCH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
           return;
         } catch (ExecutionException | TimeoutException unfinished) {
+          if (task.servedMillis != sentMillis) {
+            sentMillis = task.servedMillis;
+            sendMessage(new ExecutorMessage.ServedTime(key, sentMillis));
+          }
           task.setTransferring(campaignIdsByCall.containsValue(key.campaignId()));
           if (task.hasStepExceeded(stepTimeout)) {
             abortTask(
@@ -170,6 +182,10 @@ final class ExecutorProcess implements AutoCloseable {
       }
     } finally {
       tasks.remove(key);
+      Completion.Failure failure =
+          task.finish.isDone() ? task.finish.join().completion().failure() : null;
+      timingLog.recordEvent(
+          TimingLog.Event.TASK_END, key.taskId(), failure == null ? "" : failure.message());
     }
   }
 
@@ -197,6 +213,7 @@ final class ExecutorProcess implements AutoCloseable {
       while (true) {
         ExecutorMessage message = ExecutorMessage.readMessage(input);
         if (message instanceof ExecutorMessage.Step step) {
+          timingLog.recordEvent(TimingLog.Event.STEP, step.key().taskId(), step.description());
           Optional.ofNullable(tasks.get(step.key()))
               .ifPresent(task -> task.startStep(step.description()));
         } else if (message instanceof ExecutorMessage.Progress progress) {
@@ -256,8 +273,15 @@ final class ExecutorProcess implements AutoCloseable {
   }
 
   private void answerCall(ExecutorMessage.Call call) {
+    long startNanos = System.nanoTime();
     try {
-      sendMessage(new ExecutorMessage.Reply(call.callId(), null, transfers.answerCall(call)));
+      byte[] answer = transfers.answerCall(call);
+      timingLog.recordEvent(
+          TimingLog.Event.TRANSFER,
+          call.operation(),
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+          call.argument().length + answer.length);
+      sendMessage(new ExecutorMessage.Reply(call.callId(), null, answer));
     } catch (IOException | InterruptedException | RuntimeException exception) {
       sendMessage(
           new ExecutorMessage.Reply(

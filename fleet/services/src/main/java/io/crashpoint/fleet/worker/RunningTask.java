@@ -28,6 +28,9 @@ final class RunningTask {
   final CompletableFuture<Boolean> stopRequest = new CompletableFuture<>();
   final CompletableFuture<ExecutorMessage.Finish> finish = new CompletableFuture<>();
 
+  /** See {@link Exchange.Response#servedMillis}. */
+  volatile long servedMillis;
+
   private final CompletableFuture<Long> cancelNanos = new CompletableFuture<>();
   private final long leaseNanos = System.nanoTime();
   private String step = "";

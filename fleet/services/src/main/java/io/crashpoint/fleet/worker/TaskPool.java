@@ -183,9 +183,15 @@ final class TaskPool implements AutoCloseable {
             .findFirst()
             .ifPresent(RunningTask::requestStop);
       }
-      startTask(lease, response.stoppedTasks().contains(lease.getKey()));
+      startTask(lease, response);
     }
+    tasks.values().forEach(task -> updateServedTime(task, response));
     closeUnusedCampaigns();
+  }
+
+  private static void updateServedTime(RunningTask task, Exchange.Response response) {
+    task.servedMillis =
+        response.servedMillis().getOrDefault(task.lease.campaignId(), task.servedMillis);
   }
 
   private Stream<RunningTask> findTasks(List<TaskKey> keys) {
@@ -260,9 +266,10 @@ final class TaskPool implements AutoCloseable {
   }
 
   /** A task that this worker still has from an expired lease is not started again. */
-  private void startTask(Lease lease, boolean stopped) {
+  private void startTask(Lease lease, Exchange.Response response) {
     RunningTask task = new RunningTask(lease);
-    if (stopped) {
+    updateServedTime(task, response);
+    if (response.stoppedTasks().contains(lease.getKey())) {
       task.requestStop();
     }
     if (!spool.containsTask(lease.getKey()) && tasks.putIfAbsent(lease.getKey(), task) == null) {

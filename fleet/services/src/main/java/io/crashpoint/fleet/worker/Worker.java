@@ -108,12 +108,15 @@ public final class Worker {
   private Exchange.@Nullable Response exchangeTasks(TaskPool pool, boolean leaving)
       throws InterruptedException {
     Exchange.Request request = pool.createRequest(leaving);
+    long startNanos = System.nanoTime();
     try {
       Exchange.Response response = client.exchangeTasks(request);
+      logExchange(request, startNanos, true);
       pool.applyResponse(request, response);
       client.probeCoordinators();
       return response;
     } catch (IOException exception) {
+      logExchange(request, startNanos, false);
       if (exception instanceof RequestTooLargeException && request.completions().size() == 1) {
         pool.discardResult(
             request.completions().get(0).lease().getKey(), String.valueOf(exception.getMessage()));
@@ -122,6 +125,28 @@ public final class Worker {
       logFailure(exception);
       Thread.sleep(ThreadLocalRandom.current().nextInt(50, 300));
       return null;
+    } finally {
+      flushTimingLog();
+    }
+  }
+
+  private void logExchange(Exchange.Request request, long startNanos, boolean answered) {
+    settings
+        .timingLog()
+        .recordEvent(
+            TimingLog.Event.EXCHANGE,
+            Duration.ofNanos(System.nanoTime() - startNanos).toMillis(),
+            request.completions().size(),
+            request.freeThreadCount(),
+            request.waitMillis(),
+            answered);
+  }
+
+  private void flushTimingLog() {
+    try {
+      settings.timingLog().flushEvents();
+    } catch (IOException exception) {
+      logFailure(exception);
     }
   }
 

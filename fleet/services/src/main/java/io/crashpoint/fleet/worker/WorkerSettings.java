@@ -22,4 +22,5 @@ public record WorkerSettings(
     long memoryBytes,
     Duration runTimeout,
     List<String> jvmOptions,
-    @Nullable Path acknowledgementLog) {}
+    @Nullable Path acknowledgementLog,
+    TimingLog timingLog) {}

@@ -70,13 +70,4 @@ final class RunningTaskTest {
         .isLessThanOrEqualTo(Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
     assertThat(task.hasStepExceeded(Duration.ofMillis(200))).isTrue();
   }
-
-  /** An expected failure: see journal/bugs/slow-runs-delay-a-nights-verdict.md. */
-  @Test
-  void progressDoesNotRestartRunTimeoutBecauseOfOpenBug() throws InterruptedException {
-    task.startStep("run");
-    Thread.sleep(100);
-    task.recordProgress();
-    assertThat(task.hasStepExceeded(Duration.ofMillis(90))).isTrue();
-  }
 }

@@ -24,11 +24,14 @@ final class Mapping {
   /** While true, the changed bytes belong to a storage call that has not taken effect. */
   boolean isStoring;
 
-  /** Each buffer of the library references it too. */
-  private final WeakReference<ByteBuffer> memoryReference;
+  /**
+   * The direct buffer that holds the range. Each buffer of the library references it, so the memory
+   * of a read-only mapping is freed with the last of them. That changes nothing else.
+   */
+  private WeakReference<ByteBuffer> allocationReference;
 
-  /** Null if the memory is freed as soon as the library has no buffer of it. */
-  private final @Nullable ByteBuffer pinnedMemory;
+  /** Null until a writable buffer exists. Its stores must outlast it. */
+  private @Nullable ByteBuffer pinnedMemory;
 
   /**
    * The start of the range as the file holds it; the rest is zeros, as most of a preallocated file
@@ -36,15 +39,58 @@ final class Mapping {
    */
   private @Nullable ByteBuffer fileBytes;
 
-  Mapping(OpenFile file, long start, ByteBuffer memory, boolean isPinned) {
+  /** {@code allocation} is a result of {@link #allocateMemory} that holds {@code range}. */
+  Mapping(OpenFile file, Range range, ByteBuffer allocation) {
     this.file = file;
-    memoryReference = new WeakReference<>(memory);
-    pinnedMemory = isPinned ? memory : null;
-    range = new Range(start, start + memory.capacity());
+    this.range = range;
+    allocationReference = new WeakReference<>(allocation);
   }
 
-  boolean isPinned() {
-    return pinnedMemory != null;
+  /** Returns a direct buffer with room for {@code range} at its page offset. */
+  static ByteBuffer allocateMemory(Range range) {
+    long size = range.end() - range.start();
+    return ByteBuffer.allocateDirect(
+        (int) (size > Integer.MAX_VALUE - Range.BLOCK_SIZE ? size : size + Range.BLOCK_SIZE));
+  }
+
+  /** Returns the part of {@code allocation} that holds {@code range}. */
+  static ByteBuffer sliceAllocation(ByteBuffer allocation, Range range) {
+    int size = (int) (range.end() - range.start());
+    return allocation.slice(
+        allocation.capacity() == size
+            ? 0
+            : Math.floorMod(
+                range.start() - allocation.alignmentOffset(0, Range.BLOCK_SIZE), Range.BLOCK_SIZE),
+        size);
+  }
+
+  /** Returns the memory of the whole range, or null if it has been freed. */
+  private @Nullable ByteBuffer findMemory() {
+    if (pinnedMemory != null) {
+      return pinnedMemory;
+    }
+    ByteBuffer allocation = allocationReference.get();
+    return allocation == null ? null : sliceAllocation(allocation, range);
+  }
+
+  /**
+   * Returns a buffer of {@code part} for the library. It is a slice, which has no cleaner, so the
+   * library cannot free memory that this mapping still reads.
+   */
+  ByteBuffer createView(Range part, boolean isWritable) {
+    ByteBuffer memory = findMemory();
+    if (memory == null) {
+      ByteBuffer allocation = allocateMemory(range);
+      allocationReference = new WeakReference<>(allocation);
+      memory = sliceAllocation(allocation, range);
+      loadBytes(range);
+    }
+    if (!isWritable) {
+      return slicePart(memory, part).asReadOnlyBuffer();
+    }
+    pinnedMemory = memory;
+    allowStores();
+    return slicePart(memory, part);
   }
 
   /** Returns the end of the last page that the file covers at least in part. */
@@ -68,7 +114,7 @@ final class Mapping {
         && inode.mappings.stream().allMatch(mapping -> mapping.fileBytes == null);
   }
 
-  void allowStores() {
+  private void allowStores() {
     if (fileBytes == null) {
       ByteBuffer memory = sliceMemory(range);
       int length = 0;
@@ -120,7 +166,7 @@ final class Mapping {
    * Returns the file range that {@code view} shows, or null if it is not a view of this mapping.
    */
   @Nullable Range locateView(ByteBuffer view) {
-    ByteBuffer memory = memoryReference.get();
+    ByteBuffer memory = findMemory();
     if (memory == null) {
       return null;
     }
@@ -229,7 +275,7 @@ final class Mapping {
   void loadBytes(Range changed) {
     Range part =
         new Range(Math.max(changed.start(), range.start()), Math.min(changed.end(), range.end()));
-    ByteBuffer memory = memoryReference.get();
+    ByteBuffer memory = findMemory();
     if (memory == null || part.start() >= part.end()) {
       return;
     }

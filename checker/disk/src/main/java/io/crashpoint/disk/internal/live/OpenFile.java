@@ -222,16 +222,19 @@ public final class OpenFile {
 
   /** Maps a range that the file covers. A private mapping is a copy that nothing updates. */
   public ByteBuffer mapRange(FileChannel.MapMode mode, long offset, int size) throws IOException {
-    ByteBuffer memory = MappingTable.allocateMemory(inode, mode, offset, size);
+    Range range = new Range(offset, offset + size);
+    boolean isPrivate = mode == FileChannel.MapMode.PRIVATE;
+    ByteBuffer allocation =
+        isPrivate ? ByteBuffer.allocateDirect(size) : Mapping.allocateMemory(range);
     if (size > 0) {
-      readRange(offset, new ByteBuffer[] {memory.duplicate()}, size);
+      readRange(offset, new ByteBuffer[] {Mapping.sliceAllocation(allocation, range)}, size);
     }
-    if (mode == FileChannel.MapMode.PRIVATE) {
-      return memory;
+    if (isPrivate) {
+      return allocation;
     }
     return volume
         .getMappingTable()
-        .addMapping(this, offset, memory, mode == FileChannel.MapMode.READ_WRITE);
+        .addMapping(this, range, allocation, mode == FileChannel.MapMode.READ_WRITE);
   }
 
   private void flushMappings() {

@@ -137,13 +137,12 @@ public final class VolumeState {
   }
 
   /** Each file must fit into an array. */
-  public long hashContent() {
-    long hash = getFingerprint();
+  public long hashFiles() {
+    long hash = journal.getCurrentNamespace().hashHardLinks();
     for (Namespace.Link link : listLinks()) {
       InodeState inode = getInode(link.inode());
-      if (!inode.isDirectory()) {
-        hash += Hashes.combineHashes(link.pathHash(), inode.visible().hashBytes());
-      }
+      long bytesHash = inode.isDirectory() ? 1 : inode.visible().hashBytes();
+      hash += Hashes.combineHashes(link.pathHash(), bytesHash, inode.attributes().getHash());
     }
     return hash;
   }

@@ -1,4 +1,4 @@
-package io.crashpoint.simulator.node;
+package io.crashpoint.simulator.storage;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.FileSummary;
@@ -15,11 +15,11 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
 
 /** Unlike a disk's fingerprint, these checksums are equal after a rewrite of the same bytes. */
-final class FileChecksums {
+public final class FileChecksums {
   private FileChecksums() {}
 
   /** Returns each file's path, size and checksum. Makes no storage call on {@code disk}. */
-  static List<String> listChecksums(SimulatedDisk disk) {
+  public static List<String> listChecksums(SimulatedDisk disk) {
     DiskImage image = disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE);
     Path root = new SimulatedDisk(image, call -> null).getRoot();
     return image.listFiles().stream().map(file -> describeFile(root, file)).toList();

@@ -8,9 +8,12 @@ import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SharedRecoveries;
+import io.crashpoint.explorer.StateKey;
 import io.crashpoint.explorer.TestTargets;
+import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.explorer.workload.ListWorkload;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.sandbox.LoadedTarget;
@@ -38,13 +41,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** B restarts on the disk of its first storage call, which then does not change. */
-class SecondCrashFilterTest {
+class SecondCrashSelectionTest {
   private static final String CONFIG =
       "sweep: {nodes: B, recovery: true}\nsteps: [{elect: A}, {write: 3}, {catch_up: B}]";
   private static final FaultEffect KILL = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
@@ -60,6 +65,36 @@ class SecondCrashFilterTest {
 
   @Test
   void unchangedDiskGetsARunForEachNewPromiseThatItBreaks() {
+    assertThat(finishRun(UnaryOperator.identity()).corpusCandidates())
+        .map(candidate -> candidate.fault().address())
+        .as("a point for each of the three acknowledged writes")
+        .hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recoveryAloneReplacesRunsOnlyIfItAgreesWithTheCluster(boolean agrees) {
+    SearchReport report = finishRun(state -> agrees ? state : RecoveredState.UNREPORTED);
+
+    assertThat(report.counts().audited()).isOne();
+    assertThat(report.counts().auditDifferences()).isEqualTo(agrees ? 0 : 1);
+    assertThat(
+            report.corpusCandidates().stream()
+                .anyMatch(
+                    candidate ->
+                        candidate.fault().effect().kind().isCrash() && !candidate.isRequired()))
+        .as("recovery alone has chosen second crashes")
+        .isEqualTo(agrees);
+    assertThat(
+            report.corpusCandidates().stream()
+                .anyMatch(
+                    candidate -> candidate.stateKey().equals(CorpusCandidate.REPLACING_CRASH)))
+        .as("the other losses at the first crash are run")
+        .isEqualTo(!agrees);
+  }
+
+  /** {@code clusterState} maps the state on B's disk to the one that the cluster reports. */
+  private SearchReport finishRun(UnaryOperator<RecoveredState> clusterState) {
     SearchStrategy strategy =
         new ExhaustiveStrategy(
             ConfigReader.parse("test", CONFIG),
@@ -70,73 +105,79 @@ class SecondCrashFilterTest {
             crash -> {});
     runScenario(
         point -> {
-          SimulatedDisk disk =
-              new SimulatedDisk(
-                  points.get(0).disk().createImage(DiskModel.PROCESS, Loss.ALL), call -> null);
+          if (points.size() == 1) {
+            strategy.onRepeatedPoint(replaceCall(point, FIRST_CRASH), new RunPosition(0, 0));
+          }
           CallAddress address =
               new CallAddress(1, 2, Phase.RECOVERY, "log", CallKind.SYNC, points.size());
-          strategy.onCrashPoint(
-              new CrashPoint(
-                  address,
-                  point.call(),
-                  0,
-                  0,
-                  null,
-                  true,
-                  false,
-                  disk,
-                  point.roles(),
-                  point.validator(),
-                  point.workload(),
-                  point.nextSetup(),
-                  point.time(),
-                  point.host()),
-              new RunPosition(0, 0));
+          strategy.onCrashPoint(replaceCall(point, address), new RunPosition(0, 0));
         });
     strategy.onFault(createFirstCrash());
     strategy.onRecovery(
         1,
-        recoveredState,
+        clusterState.apply(recoveredState),
         points.get(0).validator().checkRecovery(points.get(0).obligation(), recoveredState));
-
-    assertThat(
-            strategy.finishRun().corpusCandidates().stream()
-                .map(candidate -> candidate.fault().address())
-                .distinct())
-        .as("a point for each of the three acknowledged writes")
-        .hasSizeGreaterThanOrEqualTo(3);
+    return strategy.finishRun();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void recoveryAloneReplacesARunOnlyIfItAgreesWithTheCluster(boolean agrees) {
-    runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
-    filter.addFirstCrash(points.get(0), createFirstCrash(), agrees ? recoveredState : null);
-
-    assertThat(filter.addSecondCrash(points.get(0), KILL)).isEqualTo(!agrees);
+  /** Returns {@code point} at {@code address}, with the first point's disk. */
+  private CrashPoint replaceCall(CrashPoint point, CallAddress address) {
+    return new CrashPoint(
+        address,
+        point.call(),
+        0,
+        0,
+        null,
+        true,
+        false,
+        new SimulatedDisk(
+            points.get(0).disk().createImage(DiskModel.PROCESS, Loss.ALL), call -> null),
+        point.roles(),
+        point.validator(),
+        point.workload(),
+        point.nextSetup(),
+        point.time(),
+        point.host());
   }
 
   @Test
-  void equalViolatingStatesAfterTheRecoveryGetOneRunForEachCall() throws IOException {
+  void equalViolatingStatesGetOneRunForEachCall() throws IOException {
     runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
-    filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
     int lastIndex = points.size() - 1;
 
-    assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "first"), KILL)).isTrue();
-    assertThat(filter.addSecondCrash(replaceDisk(lastIndex, "second"), KILL)).isFalse();
-    assertThat(filter.addSecondCrash(replaceDisk(lastIndex - 1, "third"), KILL)).isTrue();
+    assertThat(
+            selectCrashes(
+                createRecoverer(scenario, new SharedRecoveries()),
+                replaceDisk(lastIndex, "first"),
+                replaceDisk(lastIndex, "second"),
+                replaceDisk(lastIndex - 1, "third")))
+        .map(candidate -> candidate.fault().address())
+        .containsExactly(points.get(lastIndex).address(), points.get(lastIndex - 1).address());
+  }
+
+  @Test
+  void equalOutcomesOfDifferentRunsHaveOneKey() throws IOException {
+    runScenario(point -> {});
+    List<StateKey> keys = new ArrayList<>();
+    for (String fileName : List.of("first", "first", "second")) {
+      selectCrashes(createRecoverer(scenario, new SharedRecoveries()), replaceDisk(0, fileName))
+          .forEach(candidate -> keys.add(candidate.stateKey()));
+    }
+
+    assertThat(keys).hasSize(3).doesNotContain(StateKey.NONE);
+    assertThat(keys.get(0)).isEqualTo(keys.get(1)).isNotEqualTo(keys.get(2));
   }
 
   @Test
   void crashesOfOneDiskDifferIfTheWorkloadHasFlushedBetweenThem() {
     runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, new SharedRecoveries());
+    List<ProbedCrash> crashes =
+        Stream.of(0, 0, 3).map(index -> new ProbedCrash(replaceFlushedIndex(index), KILL)).toList();
 
-    assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isTrue();
-    assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isFalse();
-    assertThat(filter.addSecondCrash(replaceFlushedIndex(3), KILL)).isTrue();
+    assertThat(
+            new CrashSelector(createRecoverer(scenario, new SharedRecoveries()))
+                .selectSecondCrashes(crashes, null, 0, skipped -> List.of()))
+        .hasSize(2);
   }
 
   /** The state is in memory, so it opens below any flushed index. */
@@ -149,12 +190,26 @@ class SecondCrashFilterTest {
               .getScenarioFactory()
               .createScenario(Schedule.createFresh(0, 1));
       runScenario(target, workloadScenario, point -> {});
-      SecondCrashFilter filter = new SecondCrashFilter(workloadScenario, new SharedRecoveries());
-      filter.addFirstCrash(points.get(0), createFirstCrash(), recoveredState);
+      CrashRecoverer recoverer = createRecoverer(workloadScenario, new SharedRecoveries());
 
-      assertThat(filter.addSecondCrash(replaceFlushedIndex(0), KILL)).isFalse();
-      assertThat(filter.addSecondCrash(replaceFlushedIndex(3), KILL)).isTrue();
+      assertThat(selectCrashes(recoverer, replaceFlushedIndex(0))).isEmpty();
+      assertThat(selectCrashes(recoverer, replaceFlushedIndex(3))).hasSize(1);
     }
+  }
+
+  private static CrashRecoverer createRecoverer(Scenario script, SharedRecoveries shared) {
+    return new CrashRecoverer(script, 0, shared, crash -> {});
+  }
+
+  /** Selects among kills at {@code secondPoints}, after a kill at the first point. */
+  private List<CorpusCandidate> selectCrashes(
+      CrashRecoverer recoverer, CapturedCrashPoint... secondPoints) {
+    return new CrashSelector(recoverer)
+        .selectSecondCrashes(
+            Stream.of(secondPoints).map(point -> new ProbedCrash(point, KILL)).toList(),
+            recoverer.recoverCrash(new ProbedCrash(points.get(0), KILL)),
+            0,
+            skipped -> List.of());
   }
 
   private CapturedCrashPoint replaceFlushedIndex(long flushedIndex) {
@@ -179,18 +234,22 @@ class SecondCrashFilterTest {
   void laterRunRecoversOnlyTheDisksThatAreNew() throws IOException {
     SharedRecoveries shared = new SharedRecoveries();
     runScenario(point -> {});
-    RecoveredState expected =
-        new SecondCrashFilter(scenario, shared).findRecoveredState(replaceDisk(0, "first"), KILL);
+    RecoveredState expected = recoverDisk(createRecoverer(scenario, shared), "first");
     points.clear();
     runScenario(point -> {});
-    SecondCrashFilter filter = new SecondCrashFilter(scenario, shared);
+    CrashRecoverer recoverer = createRecoverer(scenario, shared);
 
-    assertThat(filter.findRecoveredState(replaceDisk(0, "first"), KILL))
-        .isNotNull()
-        .isEqualTo(expected);
-    assertThat(filter.getRecoveryCount()).isZero();
-    filter.findRecoveredState(replaceDisk(0, "second"), KILL);
-    assertThat(filter.getRecoveryCount()).isOne();
+    assertThat(recoverDisk(recoverer, "first")).isNotNull().isEqualTo(expected);
+    assertThat(recoverer.getRecoveryCount()).isZero();
+    recoverDisk(recoverer, "second");
+    assertThat(recoverer.getRecoveryCount()).isOne();
+  }
+
+  private RecoveredState recoverDisk(CrashRecoverer recoverer, String fileName) throws IOException {
+    return recoverer
+        .recoverCrash(new ProbedCrash(replaceDisk(0, fileName), KILL))
+        .recovery()
+        .state();
   }
 
   /** Returns a point with the first point's disk, plus the empty file {@code fileName}. */
@@ -207,7 +266,7 @@ class SecondCrashFilterTest {
 
   private InjectedFault createFirstCrash() {
     return new InjectedFault(
-        1, FIRST_CRASH, KILL, -1, points.get(0).disk(), DiskModel.PROCESS, List.of());
+        1, FIRST_CRASH, KILL, -1, points.get(0).disk(), DiskModel.PROCESS, List.of(), false);
   }
 
   private void runScenario(Consumer<CrashPoint> pointListener) {

@@ -7,6 +7,7 @@ import io.crashpoint.sandbox.sockets.SimulatedServerSocket;
 import io.crashpoint.sandbox.sockets.SimulatedSocket;
 import io.crashpoint.sandbox.sockets.SocketCalls;
 import java.lang.reflect.Method;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassVisitor;
@@ -15,36 +16,50 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
-/** Redirects the sockets, selectors and stack traces of a target with {@code sockets=simulated}. */
-final class SocketRewriter extends CallInstrumenter {
-  private static final Map<String, String> SUBCLASSES =
+/** Redirects a target's stack traces and, with {@code sockets=simulated}, its sockets. */
+final class RedirectRewriter extends CallInstrumenter {
+  private static final Map<String, String> STACK_SUBCLASSES =
       Map.of(
           "java/io/ObjectOutputStream",
-          Type.getInternalName(PortableStackTraces.FilteringOutputStream.class),
-          "java/net/Socket",
-          Type.getInternalName(SimulatedSocket.class),
-          "java/net/ServerSocket",
-          Type.getInternalName(SimulatedServerSocket.class));
+          Type.getInternalName(PortableStackTraces.FilteringOutputStream.class));
 
-  private static final Map<String, Method> METHODS =
-      Replacements.indexMethods(
-          PortableStackTraces.class,
-          ProcessLoggers.class,
-          SocketCalls.class,
-          SocketCalls.ClientChannels.class,
-          SocketCalls.ServerChannels.class);
+  private static final Map<String, Method> STACK_METHODS =
+      Replacements.indexMethods(PortableStackTraces.class);
+
+  /** A target without sockets does not load these classes. */
+  private static final class Sockets {
+    static final Map<String, String> SUBCLASSES =
+        Map.of(
+            "java/net/Socket",
+            Type.getInternalName(SimulatedSocket.class),
+            "java/net/ServerSocket",
+            Type.getInternalName(SimulatedServerSocket.class));
+
+    static final Map<String, Method> METHODS =
+        Replacements.indexMethods(
+            ProcessLoggers.class,
+            SocketCalls.class,
+            SocketCalls.ClientChannels.class,
+            SocketCalls.ServerChannels.class);
+  }
 
   private final ClassHierarchy hierarchy;
+  private final Map<String, String> subclasses = new HashMap<>(STACK_SUBCLASSES);
+  private final boolean simulatesSockets;
 
-  SocketRewriter(ClassVisitor next, ClassHierarchy hierarchy) {
+  RedirectRewriter(ClassVisitor next, ClassHierarchy hierarchy, boolean simulatesSockets) {
     super(next);
     this.hierarchy = hierarchy;
+    this.simulatesSockets = simulatesSockets;
+    if (simulatesSockets) {
+      subclasses.putAll(Sockets.SUBCLASSES);
+    }
   }
 
   @Override
   boolean instrumentsCall(MethodInsnNode call) {
     return call.name.equals("<init>")
-        ? SUBCLASSES.containsKey(call.owner)
+        ? subclasses.containsKey(call.owner)
         : findReplacement(call) != null;
   }
 
@@ -53,7 +68,7 @@ final class SocketRewriter extends CallInstrumenter {
     Method replacement = findReplacement(call);
     if (replacement == null) {
       next.visitMethodInsn(
-          call.getOpcode(), SUBCLASSES.get(call.owner), call.name, call.desc, false);
+          call.getOpcode(), subclasses.get(call.owner), call.name, call.desc, false);
     } else {
       CallRewriter.emitRuntimeCall(
           next, replacement.getDeclaringClass(), call.name, Type.getMethodDescriptor(replacement));
@@ -61,10 +76,12 @@ final class SocketRewriter extends CallInstrumenter {
   }
 
   private @Nullable Method findReplacement(MethodInsnNode call) {
-    if (call.getOpcode() == Opcodes.INVOKESPECIAL
-        || !(call.owner.startsWith("java/n")
-            || call.owner.equals("java/util/logging/Logger")
-            || call.name.endsWith("StackTrace"))) {
+    boolean readsStack =
+        call.name.endsWith("StackTrace") || call.owner.equals("java/lang/StackWalker");
+    boolean mayUseSocket =
+        simulatesSockets
+            && (call.owner.startsWith("java/n") || call.owner.equals("java/util/logging/Logger"));
+    if (call.getOpcode() == Opcodes.INVOKESPECIAL || !(readsStack || mayUseSocket)) {
       return null;
     }
     String jdkOwner = hierarchy.findDeclaringClass(call.owner, call.name, call.desc);
@@ -75,13 +92,14 @@ final class SocketRewriter extends CallInstrumenter {
         jdkOwner.matches(".*(Exception|Error)")
             ? "java/lang/Throwable"
             : jdkOwner.replaceFirst("Inet[46]", "Inet");
-    return METHODS.get(
-        owner
-            + '.'
-            + call.name
-            + (call.getOpcode() == Opcodes.INVOKESTATIC
-                ? call.desc
-                : CallRewriter.prependReceiver(owner, call.desc)));
+    return (readsStack ? STACK_METHODS : Sockets.METHODS)
+        .get(
+            owner
+                + '.'
+                + call.name
+                + (call.getOpcode() == Opcodes.INVOKESTATIC
+                    ? call.desc
+                    : CallRewriter.prependReceiver(owner, call.desc)));
   }
 
   @Override
@@ -97,7 +115,7 @@ final class SocketRewriter extends CallInstrumenter {
         access,
         name,
         signature,
-        SUBCLASSES.getOrDefault(superName, superName),
+        subclasses.getOrDefault(superName, superName),
         interfaces);
   }
 
@@ -113,7 +131,7 @@ final class SocketRewriter extends CallInstrumenter {
       @Override
       public void visitTypeInsn(int opcode, String type) {
         super.visitTypeInsn(
-            opcode, opcode == Opcodes.NEW ? SUBCLASSES.getOrDefault(type, type) : type);
+            opcode, opcode == Opcodes.NEW ? subclasses.getOrDefault(type, type) : type);
       }
     };
   }

@@ -1,0 +1,199 @@
+package io.crashpoint.explorer.strategy;
+
+import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
+import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
+import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.disk.device.DiskState;
+import io.crashpoint.explorer.SharedRecoveries;
+import io.crashpoint.explorer.SharedRecoveries.Recovery;
+import io.crashpoint.explorer.probe.ProbedCrash;
+import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.step.CallAddress;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.application.WorkloadProblem;
+import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.triage.finding.FindingId;
+import io.crashpoint.triage.probe.CapturedCrashPoint;
+import io.crashpoint.triage.probe.CrashContext;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/**
+ * Runs a node's recovery alone after the crashes of one run of a sweep. Each disk is recovered
+ * once, and each crash is judged by its own promises.
+ */
+final class CrashRecoverer {
+  private final Scenario scenario;
+  private final long runHash;
+  private final SharedRecoveries sharedRecoveries;
+  private final Consumer<ProbedCrash> probeListener;
+  private final Map<CrashKey.Disk, Recovery> recoveriesByDisk = new HashMap<>();
+  private long recoveryCount;
+
+  /**
+   * {@code runHash} identifies the run, which is the scope of a disk's fingerprint. {@code
+   * probeListener} receives each crash before it is recovered.
+   */
+  CrashRecoverer(
+      Scenario scenario,
+      long runHash,
+      SharedRecoveries sharedRecoveries,
+      Consumer<ProbedCrash> probeListener) {
+    this.scenario = scenario;
+    this.runHash = runHash;
+    this.sharedRecoveries = sharedRecoveries;
+    this.probeListener = probeListener;
+  }
+
+  CrashKey createKey(ProbedCrash crash) {
+    return CrashKey.create(crash.effect().kind(), createImage(crash), crash.crashPoint());
+  }
+
+  RecoveredCrash recoverCrash(ProbedCrash crash) {
+    return recoverCrash(crash, createKey(crash));
+  }
+
+  /** {@code key} is the result of {@link #createKey} for {@code crash}. */
+  RecoveredCrash recoverCrash(ProbedCrash crash, CrashKey key) {
+    CapturedCrashPoint point = crash.crashPoint();
+    Recovery recovery = recoveriesByDisk.computeIfAbsent(key.disk(), disk -> findRecovery(crash));
+    String symptomId = findSymptom(point, recovery);
+    Set<Long> lostEffectHashes =
+        symptomId.isEmpty()
+            ? Set.of()
+            : hashLostEffects(point.disk(), getModel(crash), crash.effect().loss());
+    return new RecoveredCrash(crash, recovery, symptomId, lostEffectHashes);
+  }
+
+  long getRecoveryCount() {
+    return recoveryCount;
+  }
+
+  private static String findSymptom(CapturedCrashPoint point, Recovery recovery) {
+    RecoveredState state = recovery.state();
+    if (state == null) {
+      return "failure";
+    }
+    WorkloadProblem problem = recovery.workload().findProblem(point.workload());
+    if (problem != null) {
+      return problem.kind() + " " + problem.site();
+    }
+    Violation violation = point.validator().checkRecovery(point.obligation(), state).violation();
+    return violation == null ? "" : FindingId.compute(violation, "");
+  }
+
+  private DiskModel getModel(ProbedCrash crash) {
+    return scenario.settings().getDiskModel(crash.effect().kind());
+  }
+
+  private DiskImage createImage(ProbedCrash crash) {
+    return crash.crashPoint().disk().createImage(getModel(crash), crash.effect().loss());
+  }
+
+  private Recovery findRecovery(ProbedCrash crash) {
+    DiskImage image = createImage(crash);
+    return sharedRecoveries.findRecovery(
+        crash.crashPoint().nextSetup(),
+        crash.crashPoint().address().node(),
+        crash.effect().kind(),
+        image,
+        () -> recoverImage(crash, image));
+  }
+
+  private Recovery recoverImage(ProbedCrash crash, DiskImage image) {
+    recoveryCount++;
+    probeListener.accept(crash);
+    CapturedCrashPoint point = crash.crashPoint();
+    IsolatedNode.Recovery recovery =
+        IsolatedNode.probeRecovery(
+            point.nextSetup(),
+            point.address().node(),
+            image,
+            point.roles(),
+            point.time().addDowntime(crash.effect()),
+            /* capturePoints= */ true);
+    // No lost effect names damage, so each damaged disk counts as a state of its own.
+    long damageHash = image.isDamaged() ? hashFiles(image) : 0;
+    RecoveredState state = recovery.state();
+    if (state == null) {
+      Event.Failed failure = Objects.requireNonNull(recovery.failure());
+      long failureHash = hashText(failure.kind() + " " + recovery.failureSite());
+      return new Recovery(
+          null, Digests.combine(failureHash, damageHash), 0, Set.of(), recovery.workload());
+    }
+    DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
+    return new Recovery(
+        state,
+        Digests.combine(hashText(state.toString()), damageHash),
+        hashContent(finalDisk),
+        hashTraits(recovery.points(), finalDisk),
+        recovery.workload());
+  }
+
+  private long hashContent(DiskState disk) {
+    long hash = hashFiles(disk.createImage(DiskModel.LINUX, Loss.NONE));
+    for (FileSummary file : disk.listFiles()) {
+      hash = Digests.combine(hash, file.unsyncedBytes());
+    }
+    return hash;
+  }
+
+  private long hashFiles(DiskImage image) {
+    return SharedRecoveries.isSmall(image)
+        ? image.hashFiles()
+        : Digests.combine(runHash, image.getFingerprint());
+  }
+
+  /** See {@link Recovery#traitHashes}. */
+  private Set<Long> hashTraits(List<IsolatedNode.RecoveryPoint> points, DiskState finalDisk) {
+    DiskModel model = scenario.settings().getDiskModel();
+    Set<Long> hashes = new HashSet<>(hashLostEffects(finalDisk, model, Loss.ALL));
+    // A process kill leaves these unsynced, and any call of the recovery may rely on them.
+    Set<Long> inheritedEffects = hashLostEffects(points.get(0).disk(), model, Loss.ALL);
+    for (IsolatedNode.RecoveryPoint point : points) {
+      CallAddress call = point.nextCall();
+      if (call != null) {
+        long callHash = CrashContext.hashCall(call);
+        hashes.add(callHash);
+        inheritedEffects.forEach(effect -> hashes.add(Digests.combine(effect, callHash)));
+      }
+    }
+    for (FileSummary file : finalDisk.listFiles()) {
+      hashes.add(Digests.combine(hashText(file.path()), file.size()));
+    }
+    return hashes;
+  }
+
+  /** Unlike its index, an effect's call and names are the same at every later crash point. */
+  private static Set<Long> hashLostEffects(DiskState disk, DiskModel model, Loss loss) {
+    return disk.listLostEffects(model, loss).stream()
+        .map(CrashRecoverer::hashEffect)
+        .collect(Collectors.toSet());
+  }
+
+  private static long hashEffect(LostEffect effect) {
+    StorageCall call = effect.operation();
+    return hashText(
+        call == null ? effect.path() : call.kind() + "\0" + call.path() + "\0" + call.targetPath());
+  }
+
+  private static long hashText(String text) {
+    long hash = 0;
+    for (int index = 0; index < text.length(); index++) {
+      hash = Digests.combine(hash, text.charAt(index));
+    }
+    return hash;
+  }
+}

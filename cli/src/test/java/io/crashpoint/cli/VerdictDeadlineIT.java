@@ -1,0 +1,151 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.InputReader;
+import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.remote.FleetCampaign;
+import io.crashpoint.campaign.task.CampaignState;
+import io.crashpoint.campaign.task.CampaignTask;
+import io.crashpoint.campaign.task.NumberedTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The end of a campaign with a time limit, on a host whose clock the test sets. */
+@Timeout(300)
+class VerdictDeadlineIT {
+  private static final Duration LIMIT = Duration.ofMinutes(10);
+
+  @TempDir Path directory;
+  private ShuffledHost host;
+
+  @BeforeEach
+  void createHost() {
+    host = new ShuffledHost(directory.resolve("artifacts"), 1);
+    host.maxSearchTaskCount = 1;
+  }
+
+  private static Build loadBuild(Path... libraries) {
+    return Build.loadBuild(TargetBundle.locate(Main.getHome(), "raft", List.of(libraries)));
+  }
+
+  private static CampaignInputs readInputs(Build build, CampaignConfig config, Duration timeLimit)
+      throws IOException {
+    ReplayCommands commands = new ReplayCommands("crashpoint", null, List.of());
+    return InputReader.readInputs(
+        build,
+        new CampaignRequest(
+            config, commands, null, null, Path.of("fleet/findings"), 1, timeLimit, false));
+  }
+
+  private FleetCampaign.Result runCampaign(String config, Path... libraries) throws Exception {
+    try (Build build = loadBuild(libraries);
+        OutputDirectory output = new OutputDirectory(directory.resolve("fleet"))) {
+      output.startCampaign(List.of());
+      CampaignInputs inputs =
+          readInputs(build, ConfigReader.parse("test", config).withOpenEnd(), LIMIT);
+      String id = FleetCampaign.submitCampaign(host, build, inputs, LIMIT, null);
+      return FleetCampaign.downloadCampaign(host, id, output, progress -> {});
+    }
+  }
+
+  /** The clock first shows {@code startTime}, and {@code step} more at each further reading. */
+  private void startClock(Duration startTime, Duration step) {
+    AtomicLong readCount = new AtomicLong();
+    host.clock = () -> startTime.plus(step.multipliedBy(readCount.getAndIncrement()));
+  }
+
+  @Test
+  void aRunThatOutlastsTheDeadlineIsAnErrorWithItsSeed() throws Exception {
+    startClock(LIMIT.minusMinutes(1), Duration.ofSeconds(10));
+
+    FleetCampaign.Result result =
+        runCampaign("steps: [{write: 3}" + ", {wait: 1h}".repeat(24) + "]");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
+    assertThat(result.terminalReport())
+        .containsPattern("the run of seed s\\S+ outlasted the time limit");
+  }
+
+  /** The first task after the search shrinks the finding, and the second confirms it. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void aViolationWhoseReplaysOutlastTheDeadlineIsReportedWithItsSeed(int earlierTaskCount)
+      throws Exception {
+    AtomicInteger taskCount = new AtomicInteger();
+    host.outcomeMapper =
+        outcome -> {
+          if (taskCount.incrementAndGet() == earlierTaskCount) {
+            startClock(LIMIT, Duration.ofMinutes(2));
+          } else {
+            host.clock = () -> Duration.ZERO;
+          }
+          return List.of(outcome);
+        };
+
+    FleetCampaign.Result result =
+        runCampaign(
+            BaselineChainIT.LOG_CRASH + "\nrequire: {repeated_runs: 0}",
+            Launcher.buildMutant("ack-before-log-sync"));
+
+    assertThat(result.verdict()).isIn(Verdict.VIOLATION, Verdict.ERROR);
+    assertThat(result.terminalReport())
+        .containsPattern(
+            "the violation of seed s\\S+ is not reported as a finding: its replays outlasted");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, PT10M, PT10M",
+    "true, PT20M, PT18M",
+    "true, PT6H, PT5H55M",
+    "false, PT6H, PT6H"
+  })
+  void aLongOpenEndedSearchReservesTheEndOfItsLimit(
+      boolean openEnded, Duration timeLimit, Duration expectedLimit) throws Exception {
+    CampaignConfig config = ConfigReader.parse("test", "steps: [elect]");
+    try (Build build = loadBuild()) {
+      CampaignInputs inputs =
+          readInputs(build, openEnded ? config.withOpenEnd() : config, timeLimit);
+      FleetCampaign.submitCampaign(host, build, inputs, timeLimit, null);
+    }
+
+    assertThat(host.getSubmission().timeLimit()).isEqualTo(expectedLimit);
+  }
+
+  @Test
+  void theCanaryDoesNotWaitForTheLastRunOfTheSearch() throws Exception {
+    try (Build build = loadBuild()) {
+      String config = "require: {canary: " + build.bundle().libraryJars().get(0) + "}";
+      CampaignInputs inputs =
+          readInputs(build, ConfigReader.parse("test", config).withOpenEnd(), LIMIT);
+      CampaignState state = new CampaignState();
+
+      assertThat(state.startCampaign(inputs)).allMatch(numbered -> numbered.task().isMainSearch());
+      assertThat(state.startLaterStages(inputs))
+          .isNotEmpty()
+          .map(NumberedTask::task)
+          .hasOnlyElementsOfType(CampaignTask.CheckCanary.class);
+      assertThat(state.startLaterStages(inputs)).isEmpty();
+      assertThat(state.getMainSearch().isFinished()).isFalse();
+    }
+  }
+}
