@@ -4,7 +4,7 @@
 
   <groupId>io.crashpoint</groupId>
   <artifactId>crashpoint-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Finds storage and recovery bugs in consensus libraries</description>
 

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.crashpoint</groupId>
     <artifactId>crashpoint-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>crashpoint-raft-transport</artifactId>
   <description>Threads and authenticated TCP connections for the Raft library</description>

@@ -3,4 +3,4 @@ apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 resources: [coordinator.yaml, worker.yaml, nightly.yaml]
 images:
-  - {name: crashpoint, newName: crashpoint, newTag: 0.5.0} # Set newName to your registry's image.
+  - {name: crashpoint, newName: crashpoint, newTag: 0.6.0} # Set newName to your registry's image.

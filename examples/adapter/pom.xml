@@ -17,7 +17,7 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <argLine>-XX:-OmitStackTraceInFastThrow</argLine>
-    <crashpoint.version>0.5.0</crashpoint.version>
+    <crashpoint.version>0.6.0</crashpoint.version>
   </properties>
 
   <build>

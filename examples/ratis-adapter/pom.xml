@@ -17,7 +17,7 @@
     <dependency>
       <groupId>io.crashpoint</groupId>
       <artifactId>crashpoint-target-api</artifactId>
-      <version>0.5.0</version>
+      <version>0.6.0</version>
       <scope>provided</scope>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@ import picocli.CommandLine.ScopeType;
 /** The entry point of {@code crashpoint server} and {@code crashpoint cluster}. */
 @Command(
     name = "crashpoint",
-    version = "crashpoint 0.5.0",
+    version = "crashpoint 0.6.0",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {ServerCommand.class, Main.ClusterCommands.class})

@@ -37,7 +37,7 @@ public record SeedToken(int buildTag, int profileTag, Schedule schedule) {
    * The version of the scenario generator and of this format. A change to the scenario that a
    * schedule expands to, or to the order of an enum that a seed holds, needs a new version.
    */
-  public static final int VERSION = 5;
+  public static final int VERSION = 6;
 
   private static final String PREFIX = "s" + VERSION;
   private static final int SCALED_FLAG = 1;
