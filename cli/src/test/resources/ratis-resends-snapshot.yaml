@@ -1,5 +1,5 @@
 version: 1
-simulation_version: 5
+simulation_version: 6
 target: ratis
 scenario_seed: 209908969421827
 cluster: {voters: 5, spares: 3, upgrade_from: 0, groups: 1}

@@ -1,6 +1,6 @@
 version: 1
 target: raft
-simulation_version: 5
+simulation_version: 6
 scenario_seed: 2
 cluster: {voters: 3, spares: 2, upgrade_from: 0}
 traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percent: 0, keys: 4, hot_key_percent: 0, value_bytes: 8, boundary_percent: 0, degenerate_percent: 0}

@@ -25,7 +25,7 @@ class UpgradeCheck {
   @TempDir Path directory;
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   void keepsEveryWriteWhenAllNodesAreReplaced(String release) throws Exception {
     String previousHome = TestCluster.getHome(release);
     List<Operation> history;
@@ -38,7 +38,7 @@ class UpgradeCheck {
           cluster.waitForProgress(nodeId);
         }
         cluster.killNodes(0, 1, 2);
-        if (!release.equals("0.4.0")) {
+        if (release.compareTo("0.4.0") < 0) {
           cluster.assertStartRefused(0, "names no cluster");
           adoptNodes(cluster);
         }

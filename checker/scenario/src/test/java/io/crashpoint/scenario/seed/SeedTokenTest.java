@@ -56,7 +56,7 @@ class SeedTokenTest {
   void keepsTheFormatOfItsVersion() {
     assertThat(TOKEN)
         .hasToString(
-            "s575uvBbQkA_n__________wEFrAIEAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwINcA");
+            "s675uvBbQkA_n__________wEFrAIEAQkB0gkBAQIB8ccCCKwCAQQCoJwBgICAgCACAAIBAAIAxwINcA");
   }
 
   @ParameterizedTest
