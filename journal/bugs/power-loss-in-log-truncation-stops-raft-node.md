@@ -1,0 +1,26 @@
+# After a power loss during a log truncation on ext4, a Raft node can never restart
+
+- State: fixed
+- Found by: an independent model tester, on an ext4 loop device
+- Test: `LogTruncationTest`
+
+## Symptom
+
+A deposed leader removed uncommitted batches that extended beyond the 4 KiB block of the cut, and lost power inside the following sync.
+Every later start failed with "the synced record at offset 138 is damaged". The fleet's replicated ledger uses the same log.
+
+## Cause
+
+`WriteAheadLog` took a truncation for atomic. `ftruncate` zeroes the rest of the cut block, and that page can reach the disk before the new size.
+The file then has zeros before intact records, which recovery takes as proof of damage.
+
+## Fix
+
+A segment that loses synced records is always replaced by a copy, as it already was for a cut below its sealed size. The format is unchanged.
+Recovery still cuts a torn batch in place: no record after that cut can prove a sync, or recovery would have stopped.
+
+Cutting at the block boundary first was rejected. The sectors of one block can persist separately, so zeros could still precede an intact record.
+
+## Cost
+
+A truncation copies up to one segment (8 MiB by default), needs that much free space, and syncs the directory.
