@@ -6,12 +6,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.sandbox.fixture.RegistryLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EnumRegistryTest {
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void rewritesNestedClassOfTopLevelEnum(@TempDir Path home) throws Exception {
+    try (LoadedTarget target =
+        LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED))) {
+      assertThat(new FixtureNode(1).callMethod(target, "VersionEnum.formatRange"))
+          .isEqualTo("0..1");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

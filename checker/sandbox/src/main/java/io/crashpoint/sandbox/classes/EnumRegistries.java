@@ -256,7 +256,9 @@ public final class EnumRegistries {
         MethodNode callee = unvisitedMethods.remove(call.owner + '.' + call.name + call.desc);
         if (callee != null) {
           callee.instructions.forEach(instructions::add);
-        } else if (call.name.equals("<init>") && getOuterName(call.owner).equals(outer.name)) {
+        } else if (call.name.equals("<init>")
+            && getOuterName(call.owner).equals(outer.name)
+            && !call.owner.equals(outer.name)) {
           // A constant with a body has its own class, which calls a constructor of the enum.
           outer.methods.stream()
               .filter(method -> method.name.equals("<init>"))
