@@ -19,3 +19,5 @@ A command that takes that long on every node moves the leadership once in each s
 
 The first fix counted whole batches, so a slow state machine lost the leadership although each command returned
 (`BacklogTest.leaderWithSlowStateMachineKeepsLeadership`).
+
+[One rule](../stalled-leaders.md) has since replaced this one.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `SnapshotWaiterTest`
+- Test: `StalledLeaderTest`
 
 ## Symptom
 
@@ -17,3 +17,5 @@ The clients then waited, so the log never reached the size at which the library'
 
 A leader that has waited for three election timeouts transfers its leadership, and tries each other voter in turn.
 It does so again if it is elected while it still waits. A snapshot that is merely that slow also costs an election.
+
+[One rule](../stalled-leaders.md) has since replaced this one.

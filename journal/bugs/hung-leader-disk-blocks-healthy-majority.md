@@ -16,3 +16,5 @@ The chunks queued behind the blocked sync, and the leader's heartbeats prevented
 
 A leader steps down if a chunk has waited for its disk for ten election timeouts in which nothing was committed. It also does so
 when its own log lags by twice `maxBacklogBytes`.
+
+[One rule](../stalled-leaders.md) has since replaced the first of these.

@@ -107,6 +107,13 @@ public interface RaftNode {
   /** Brings voter {@code nodeId} up to date and completes once this node has stepped down. */
   CompletableFuture<Void> transferLeadership(int nodeId);
 
+  /**
+   * Reports that a resource of the host, which clients need from a leader, has made no progress for
+   * {@code stalledMillis}. Repeat the call while that lasts. A leader treats it like a stall of its
+   * own disk, and transfers its leadership. Any other node ignores it.
+   */
+  void reportStall(long stalledMillis);
+
   /** Starts an election without waiting for the election timeout, if this node may campaign. */
   void startElection();
 

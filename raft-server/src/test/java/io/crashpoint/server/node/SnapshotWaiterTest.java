@@ -9,7 +9,6 @@ import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.Role;
 import io.crashpoint.raft.StorageStatus;
 import java.lang.reflect.Proxy;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,35 +17,32 @@ import org.junit.jupiter.api.Test;
 
 class SnapshotWaiterTest {
   @Test
-  void offersLeadershipToEachOtherVoterUntilSnapshotIsSaved() {
-    assertThat(findSuccessors(NodeSet.of(0, 1, 2), List.of(0, 0, 4, 5, 0)))
-        .containsExactly(1, 2, 1);
+  void waitsUntilSnapshotIsSaved() {
+    assertThat(recordCalls(List.of(0, 0, 4, 5, 0))).hasSize(4).containsOnly("getStatus");
   }
 
   @Test
-  void onlyVoterWaitsUntilItStops() {
-    assertThat(findSuccessors(NodeSet.of(0), List.of(0, 0))).isEmpty();
+  void waitsUntilNodeStops() {
+    assertThat(recordCalls(List.of(0, 0))).hasSize(3).containsOnly("getStatus");
   }
 
   /** Waits for index 5 on a leader that reports {@code snapshotIndexes} and then stops. */
-  private List<Object> findSuccessors(NodeSet voters, List<Integer> snapshotIndexes) {
+  private List<String> recordCalls(List<Integer> snapshotIndexes) {
     Iterator<Integer> indexes = snapshotIndexes.iterator();
-    List<Object> successorIds = new ArrayList<>();
+    List<String> methodNames = new ArrayList<>();
     Object node =
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {RaftNode.class},
             (proxy, method, arguments) -> {
-              if (method.getName().equals("transferLeadership")) {
-                successorIds.add(arguments[0]);
-                return new CompletableFuture<>();
-              }
+              methodNames.add(method.getName());
               return indexes.hasNext()
-                  ? CompletableFuture.completedFuture(createStatus(voters, indexes.next()))
+                  ? CompletableFuture.completedFuture(
+                      createStatus(NodeSet.of(0, 1, 2), indexes.next()))
                   : CompletableFuture.failedFuture(new IllegalStateException("stopped"));
             });
-    SnapshotWaiter.waitForSnapshot((RaftNode) node, 5, Duration.ZERO);
-    return successorIds;
+    SnapshotWaiter.waitForSnapshot((RaftNode) node, 5);
+    return methodNames;
   }
 
   private static NodeStatus createStatus(NodeSet voters, long snapshotIndex) {

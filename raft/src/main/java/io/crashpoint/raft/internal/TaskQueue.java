@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Runs multi-step jobs on one serial executor. Each step is one executor task, so work on other
@@ -29,6 +30,8 @@ public final class TaskQueue {
   private final StopSignal stopSignal;
   private final Deque<Step> pendingSteps = new ArrayDeque<>();
   private final Runnable stepRunner = this::runNextStep;
+  private final AtomicLong queuedStepCount = new AtomicLong();
+  private final AtomicLong finishedStepCount = new AtomicLong();
 
   public TaskQueue(Executor executor, StopSignal stopSignal) {
     this.executor = executor;
@@ -53,7 +56,17 @@ public final class TaskQueue {
     scheduleRunners(steps.length);
   }
 
+  /** Returns the number of steps that were ever queued, including the finished ones. */
+  long getQueuedStepCount() {
+    return queuedStepCount.get();
+  }
+
+  long getFinishedStepCount() {
+    return finishedStepCount.get();
+  }
+
   private void scheduleRunners(int stepCount) {
+    queuedStepCount.addAndGet(stepCount);
     for (int count = 0; count < stepCount && !stopSignal.isStopped(); count++) {
       executor.execute(stepRunner);
     }
@@ -69,6 +82,7 @@ public final class TaskQueue {
     }
     try {
       step.run();
+      finishedStepCount.incrementAndGet();
     } catch (IOException | RuntimeException e) {
       stopSignal.reportFailure(e);
     } catch (

@@ -1,0 +1,168 @@
+package io.crashpoint.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Blocks each resource on the leader, and slows it on all nodes. The first timeout is 1 s. */
+class StalledLeaderTest {
+  private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
+  private static final RaftSettings SETTINGS =
+      new RaftSettings(1000, 1 << 20, 0, 0, 256, 2, 10, 100, 1000, true);
+
+  enum Resource {
+    LOG((member, delayMillis) -> member.logDelayMillis = delayMillis),
+    SNAPSHOT((member, delayMillis) -> member.snapshotDelayMillis = delayMillis),
+    STATE_MACHINE((member, delayMillis) -> member.applyDelayMillis = delayMillis);
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
+    final ObjLongConsumer<TestCluster.Member> delaySetter;
+
+    Resource(ObjLongConsumer<TestCluster.Member> delaySetter) {
+      this.delaySetter = delaySetter;
+    }
+  }
+
+  @TempDir Path directory;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void startCluster() throws IOException {
+    cluster = TestCluster.startServing(directory, SETTINGS, 3, 3);
+  }
+
+  @AfterEach
+  void stopCluster() {
+    for (Resource resource : Resource.values()) {
+      setDelayOnAllNodes(resource, 0);
+    }
+    for (int second = 0; second < 60; second++) {
+      cluster.runFor(1000);
+    }
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Resource.class)
+  void successorServesBackupThatBlockedLeaderCannot(Resource resource) throws IOException {
+    resource.delaySetter.accept(cluster.getMember(0), 5000);
+    CompletableFuture<InputStream> blockedBackup = cluster.getNode(0).openBackup();
+
+    cluster.runFor(900);
+    assertThat(cluster.findLeader()).isZero();
+    cluster.runFor(300);
+
+    assertThat(cluster.findLeader()).isIn(1, 2);
+    assertThat(blockedBackup).isCompletedExceptionally();
+    cluster.writeText("b");
+    cluster.awaitResult(cluster.getNode(cluster.findLeader()).openBackup()).close();
+    assertThat(countWonTerms()).isEqualTo(2);
+  }
+
+  /** Each step takes 1.5 first timeouts, so each node needs at most one transfer. */
+  @ParameterizedTest
+  @EnumSource(Resource.class)
+  void resourceThatIsSlowOnAllNodesMovesLeadershipOncePerNode(Resource resource)
+      throws IOException {
+    setDelayOnAllNodes(resource, 1500);
+
+    int backupCount = 0;
+    for (int attempt = 0; attempt < 10; attempt++) {
+      CompletableFuture<InputStream> backup = cluster.getNode(cluster.awaitLeader()).openBackup();
+      cluster.runUntil(backup::isDone);
+      if (!backup.isCompletedExceptionally()) {
+        backup.join().close();
+        backupCount++;
+      }
+      cluster.runFor(15_000);
+    }
+
+    assertThat(backupCount).isGreaterThanOrEqualTo(10 - NODE_IDS.size());
+    assertThat(countWonTerms()).isBetween(2, 1 + NODE_IDS.size());
+  }
+
+  @Test
+  void emptiedNodeCatchesUpWhileEveryStateMachineStallsRepeatedly() throws IOException {
+    cluster.writeText("a".repeat(40));
+    cluster.runFor(50);
+    for (int nodeId : NODE_IDS) {
+      cluster.awaitResult(cluster.getNode(nodeId).takeSnapshot());
+    }
+    cluster.stopNode(2);
+    TestFiles.deleteTree(cluster.getDirectory(2));
+    cluster.startNode(2).snapshotDelayMillis = 600;
+    cluster.getMember(0).applyDelayMillis = 1500;
+    cluster.getMember(1).applyDelayMillis = 1500;
+
+    for (int round = 0; round < 10; round++) {
+      var unused = cluster.getNode(cluster.awaitLeader()).proposeCommand(new byte[] {'b'});
+      cluster.runFor(1600);
+    }
+
+    assertThat(cluster.getMember(2).installCount).isOne();
+    assertThat(cluster.getStorageStatus(2)).isEqualTo(StorageStatus.CONFIRMED);
+    assertThat(countWonTerms()).isLessThanOrEqualTo(3);
+  }
+
+  @Test
+  void reportedStallDoublesTimeoutUntilNodeHasLedWithoutStall() {
+    assertThat(isTransferredAfterReport(999)).isFalse();
+    assertThat(isTransferredAfterReport(1000)).isTrue();
+    assertThat(isTransferredAfterReport(1999)).isFalse();
+    assertThat(isTransferredAfterReport(2000)).isTrue();
+    assertThat(isTransferredAfterReport(1000)).isFalse();
+
+    for (int second = 0; second < 100; second++) {
+      cluster.runFor(1000);
+    }
+
+    assertThat(isTransferredAfterReport(1000)).isTrue();
+  }
+
+  @Test
+  void transferThatOrderedNoElectionIsRepeatedWithSameTimeout() {
+    cluster.setMessageFilter(
+        message ->
+            !(message.body() instanceof Message.AppendAccepted accepted)
+                || accepted.matchIndex() <= 2);
+    var unused = cluster.getNode(0).proposeCommand(new byte[] {'b'});
+    cluster.getNode(0).reportStall(1000);
+    cluster.runFor(130);
+    cluster.setMessageFilter(message -> true);
+
+    assertThat(isTransferredAfterReport(1000)).isFalse();
+    cluster.runFor(1000);
+    assertThat(isTransferredAfterReport(1000)).isTrue();
+    assertThat(countWonTerms()).isEqualTo(2);
+  }
+
+  /** Makes node 0 the leader, and reports the stall to it. */
+  private boolean isTransferredAfterReport(long stalledMillis) {
+    if (cluster.findLeader() != 0) {
+      cluster.awaitResult(cluster.getNode(cluster.findLeader()).transferLeadership(0));
+      cluster.runFor(50);
+    }
+    cluster.getNode(0).reportStall(stalledMillis);
+    cluster.runFor(50);
+    return cluster.findLeader() != 0;
+  }
+
+  private void setDelayOnAllNodes(Resource resource, long delayMillis) {
+    NODE_IDS.forEach(nodeId -> resource.delaySetter.accept(cluster.getMember(nodeId), delayMillis));
+  }
+
+  private int countWonTerms() {
+    return NODE_IDS.stream().mapToInt(nodeId -> cluster.getMember(nodeId).wonTerms.size()).sum();
+  }
+}
