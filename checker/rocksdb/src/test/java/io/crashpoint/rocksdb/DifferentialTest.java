@@ -1,6 +1,9 @@
 package io.crashpoint.rocksdb;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +28,43 @@ class DifferentialTest {
       })
   void methodsGiveTheSameResults(String method) throws Throwable {
     Engine.assertSameResults(directory, "ApiProgram", method);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "copyReadOnlyDatabase",
+        "skipIncompleteBackups",
+        "useBaseDatabase",
+        "scanPrefixes",
+        "combineOptions",
+        "makeRefusedCalls",
+        "flushDuringPause",
+        "readEstimates",
+        "encodeStrings"
+      })
+  void edgeCasesGiveTheSameResults(String method) throws Throwable {
+    Engine.assertSameResults(directory, "EdgeCaseProgram", method);
+  }
+
+  @Test
+  void keyMayExistIsInexactForUncachedKeys() throws Throwable {
+    List<String> expected =
+        Engine.REAL.runProgram(directory, "EdgeCaseProgram", "probeUncachedKeys");
+    assertThat(expected).contains("c: true");
+    Engine.HOST.set(
+        new TestHost() {
+          @Override
+          public boolean selectWrite(long contentHash, int interval) {
+            return interval == 2;
+          }
+        });
+    try {
+      assertThat(Engine.EMULATED.runProgram(directory, "EdgeCaseProgram", "probeUncachedKeys"))
+          .isEqualTo(expected);
+    } finally {
+      Engine.HOST.remove();
+    }
   }
 
   @Test

@@ -25,6 +25,7 @@ public final class Engine extends URLClassLoader {
   /** The release under test; {@code -Dcrashpoint.rocksdbjni=JAR} selects another. */
   private static final URL[] CLASS_PATH = {findJar(), locateClass(Engine.class)};
 
+  static final ThreadLocal<TestHost> HOST = ThreadLocal.withInitial(TestHost::new);
   static final Engine REAL = new Engine(false);
   static final Engine EMULATED = new Engine(true);
 
@@ -37,7 +38,7 @@ public final class Engine extends URLClassLoader {
 
   public static Object callNative(Class<?> owner, String method, Object[] arguments)
       throws Exception {
-    return NativeMethods.callNative(new TestHost(), HANDLES, owner, method, arguments);
+    return NativeMethods.callNative(HOST.get(), HANDLES, owner, method, arguments);
   }
 
   public static boolean isEmulated(Class<?> type) {

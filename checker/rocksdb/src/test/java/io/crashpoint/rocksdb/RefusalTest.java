@@ -23,6 +23,10 @@ class RefusalTest {
     "option string, the option Options.prefix_extractor",
     "hashed scan from start, total_order_seek",
     "hashed scan from key, total_order_seek",
+    "paused checkpoint, after pauseBackgroundWork",
+    "persisted iterator, an iterator with PERSISTED_TIER",
+    "dropped flush, a flush of a dropped column family",
+    "read-only checkpoint, a read-only database with writes in its WAL",
     "property, the property rocksdb.num-snapshots"
   })
   void namesTheUnsupportedFeature(String feature, String expectedMessage) {
@@ -40,7 +44,13 @@ class RefusalTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"closed options", "iterator of closed database", "released snapshot"})
+  @ValueSource(
+      strings = {
+        "closed options",
+        "closed bound",
+        "iterator of closed database",
+        "released snapshot"
+      })
   void reportsAnAccessToFreedMemory(String feature) {
     assertThatThrownBy(
             () -> Engine.EMULATED.runProgram(directory, "RefusedProgram", "useFeature", feature))

@@ -21,8 +21,12 @@ final class DatabaseMethods {
   static void defineMethods(MethodTable table) {
     defineOpen(table, "RocksDB", "open", DatabaseOptions.Access.READ_WRITE);
     defineOpen(table, "RocksDB", "openROnly", DatabaseOptions.Access.READ_ONLY);
-    defineOpen(table, "OptimisticTransactionDB", "open", DatabaseOptions.Access.TRANSACTIONAL);
-    table.defineFunction("OptimisticTransactionDB", "getBaseDB", "J:J", call -> call.getLong(0));
+    defineOpen(table, "OptimisticTransactionDB", "open", DatabaseOptions.Access.READ_WRITE);
+    table.defineFunction(
+        "OptimisticTransactionDB",
+        "getBaseDB",
+        "J:J",
+        call -> call.getObject(0, TransactionalDatabase.class).baseHandle());
     table.defineProcedure(
         DATABASES, "closeDatabase", "J", call -> call.getDatabase().closeDatabase());
     table.defineProcedure(
@@ -36,8 +40,12 @@ final class DatabaseMethods {
     table.defineProcedure(
         "RocksDB", "syncWal", "J", call -> call.getDatabase().flushWal(false, true));
     table.defineProcedure(
-        "RocksDB", "pauseBackgroundWork", "J", call -> call.getDatabase().waitForBackgroundWork());
-    table.defineProcedure("RocksDB", "continueBackgroundWork", "J", NativeCall::getDatabase);
+        "RocksDB", "pauseBackgroundWork", "J", call -> call.getDatabase().pauseBackgroundWork());
+    table.defineProcedure(
+        "RocksDB",
+        "continueBackgroundWork",
+        "J",
+        call -> call.getDatabase().continueBackgroundWork());
     table.defineProcedure(
         "RocksDB",
         "compactRange",
@@ -62,7 +70,7 @@ final class DatabaseMethods {
           OptionValues options = call.getObject(0, OptionValues.class);
           FamilyDescriptor family =
               options.createFamilyDescriptor(FamilyDescriptor.getDefaultName());
-          return call.registerObject(openDatabase(call, access, List.of(family)));
+          return registerDatabase(call, openDatabase(call, access, List.of(family)));
         });
     table.defineFunction(
         owner,
@@ -79,10 +87,18 @@ final class DatabaseMethods {
                               .createFamilyDescriptor(names[index]))
                   .toList();
           Database database = openDatabase(call, access, families);
-          return Stream.concat(Stream.of(database), Stream.of(names).map(database::getFamily))
-              .mapToLong(call::registerObject)
+          return LongStream.concat(
+                  LongStream.of(registerDatabase(call, database)),
+                  Stream.of(names).map(database::getFamily).mapToLong(call::registerObject))
               .toArray();
         });
+  }
+
+  private static long registerDatabase(NativeCall call, Database database) {
+    long handle = call.registerObject(database);
+    return call.signature().owner().equals("OptimisticTransactionDB")
+        ? call.registerObject(new TransactionalDatabase(database, handle))
+        : handle;
   }
 
   private static Database openDatabase(
@@ -91,8 +107,12 @@ final class DatabaseMethods {
     if (access == DatabaseOptions.Access.READ_ONLY && call.getBoolean(-1)) {
       throw new UnsupportedFeatureException("errorIfWalFileExists");
     }
-    DatabaseOptions options = call.getObject(0, OptionValues.class).createDatabaseOptions(access);
-    return new Database(call.host(), call.getPath(1), options, families);
+    OptionValues options = call.getObject(0, OptionValues.class);
+    if (access != DatabaseOptions.Access.READ_ONLY) {
+      options.validateCombinations(families);
+    }
+    return new Database(
+        call.host(), call.getPath(1), options.createDatabaseOptions(access), families);
   }
 
   private static void flushFamilies(NativeCall call) throws IOException {
@@ -103,10 +123,7 @@ final class DatabaseMethods {
                 .mapToObj(handle -> call.resolveHandle(handle, ColumnFamily.class))
                 .toList()
             : List.of(database.getDefaultFamily());
-    if (call.getObject(1, OptionValues.class).isEnabled("waitforflush")) {
-      database.flushFamilies(families);
-    } else {
-      database.deferFlush(families);
-    }
+    database.requestFlush(
+        families, call.getObject(1, OptionValues.class).isEnabled("waitforflush"));
   }
 }

@@ -72,8 +72,7 @@ final class FileMethods {
         "BackupEngine",
         "createNewBackup",
         "JJZ",
-        call ->
-            getBackups(call).createBackup(call.getObject(1, Database.class), call.getBoolean(2)));
+        call -> getBackups(call).createBackup(call.getDatabase(1), call.getBoolean(2)));
     // The time, size and file count of each backup are 0.
     table.defineFunction(
         "BackupEngine",

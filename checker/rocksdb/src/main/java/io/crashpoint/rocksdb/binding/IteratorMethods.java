@@ -4,7 +4,7 @@ import io.crashpoint.rocksdb.engine.ColumnFamily;
 import io.crashpoint.rocksdb.engine.Cursor;
 import io.crashpoint.rocksdb.engine.Transaction;
 import io.crashpoint.rocksdb.engine.Treap;
-import java.nio.charset.StandardCharsets;
+import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,7 @@ final class IteratorMethods {
         "AbstractSlice",
         "createNewSliceFromString",
         "S:J",
-        call ->
-            call.registerObject(
-                call.getArgument(0, String.class).getBytes(StandardCharsets.UTF_8)));
+        call -> call.registerObject(call.getStringBytes(0)));
     table.defineFunction("Slice", "data0", "J:R", call -> call.getObject(0, byte[].class).clone());
     table.defineFunction(
         "AbstractSlice", "size0", "J:I", call -> call.getObject(0, byte[].class).length);
@@ -70,24 +68,26 @@ final class IteratorMethods {
   private static long createCursor(NativeCall call) {
     ColumnFamily family = call.getFamily();
     OptionValues options = call.getOptions("ReadOptions");
+    if (ReadMethods.isPersistedOnly(options)) {
+      throw new UnsupportedFeatureException("an iterator with PERSISTED_TIER, as RocksDB does not");
+    }
     Treap content = ReadMethods.selectContent(call, family);
-    Supplier<@Nullable Treap> view =
-        call.getObject(0, Object.class) instanceof Transaction transaction
-            ? transaction.createView(family, content)
-            : () -> content;
-    int prefixLength =
-        options.isEnabled("totalorderseek") ? 0 : family.getDescriptor().prefixLength();
+    int prefixLength = family.getDescriptor().prefixLength();
+    boolean isUnordered =
+        family.getDescriptor().hashedMemtable() && !options.isEnabled("totalorderseek");
     Cursor.Range range =
         new Cursor.Range(
-            findBound(call, options.getLong("iteratelowerbound")),
-            findBound(call, options.getLong("iterateupperbound")),
+            createBoundReader(call, options.getLong("iteratelowerbound")),
+            createBoundReader(call, options.getLong("iterateupperbound")),
             options.isEnabled("prefixsameasstart") ? prefixLength : 0,
-            family.getDescriptor().hashedMemtable() ? prefixLength : 0);
-    return call.registerObject(new Cursor(call.getDatabase(), view, range));
+            isUnordered ? prefixLength : 0);
+    Transaction transaction =
+        call.getObject(0, Object.class) instanceof Transaction receiver ? receiver : null;
+    return call.registerObject(new Cursor(call.getDatabase(), family, content, transaction, range));
   }
 
-  private static byte @Nullable [] findBound(NativeCall call, long handle) {
-    return handle == 0 ? null : call.resolveHandle(handle, byte[].class);
+  private static Supplier<byte @Nullable []> createBoundReader(NativeCall call, long handle) {
+    return () -> handle == 0 ? null : call.resolveHandle(handle, byte[].class);
   }
 
   private static Cursor getCursor(NativeCall call) {

@@ -6,6 +6,8 @@ import io.crashpoint.rocksdb.engine.EngineHost;
 import io.crashpoint.rocksdb.engine.TableWriter;
 import io.crashpoint.rocksdb.engine.Transaction;
 import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
@@ -43,6 +45,13 @@ record NativeCall(
     return host.resolvePath(getArgument(index, String.class));
   }
 
+  /** Returns a string argument as JNI passes it, in modified UTF-8. */
+  byte[] getStringBytes(int index) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    new DataOutputStream(bytes).writeUTF(getArgument(index, String.class));
+    return Arrays.copyOfRange(bytes.toByteArray(), Short.BYTES, bytes.size());
+  }
+
   /** Returns the object of the handle in argument {@code index}. */
   <T> T getObject(int index, Class<T> type) {
     return resolveHandle(getLong(index), type);
@@ -66,11 +75,17 @@ record NativeCall(
 
   /** Returns the database of the receiver, which is a database or a transaction. */
   Database getDatabase() {
-    Object receiver = getObject(0, Object.class);
+    return getDatabase(0);
+  }
+
+  Database getDatabase(int index) {
+    Object receiver = getObject(index, Object.class);
     Database database =
         receiver instanceof Transaction transaction
             ? transaction.getDatabase()
-            : (Database) receiver;
+            : receiver instanceof TransactionalDatabase wrapper
+                ? wrapper.database()
+                : (Database) receiver;
     database.requireOpen();
     return database;
   }

@@ -2,7 +2,6 @@ package io.crashpoint.rocksdb.binding;
 
 import io.crashpoint.rocksdb.engine.MergeFunction;
 import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
-import java.nio.charset.StandardCharsets;
 
 /** The methods of objects that only hold settings. */
 final class OptionMethods {
@@ -150,7 +149,9 @@ final class OptionMethods {
         call ->
             call.registerObject(
                 MergeFunction.createAppender(
-                    call.arguments()[0].toString().getBytes(StandardCharsets.UTF_8))));
+                    call.arguments()[0] instanceof Character delimiter
+                        ? new byte[] {(byte) delimiter.charValue()}
+                        : call.getStringBytes(0))));
     table.defineFunction(
         "UInt64AddOperator",
         "newShared\\w+",

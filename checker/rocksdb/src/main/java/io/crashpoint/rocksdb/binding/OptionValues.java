@@ -3,8 +3,10 @@ package io.crashpoint.rocksdb.binding;
 import io.crashpoint.rocksdb.engine.DatabaseOptions;
 import io.crashpoint.rocksdb.engine.FamilyDescriptor;
 import io.crashpoint.rocksdb.engine.MergeFunction;
+import io.crashpoint.rocksdb.engine.StatusException;
 import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +78,36 @@ final class OptionValues {
 
   long getLong(String key) {
     return getValue(key, Long.class);
+  }
+
+  /**
+   * Throws RocksDB's status if it opens no writable database with these options and {@code
+   * families}.
+   */
+  void validateCombinations(List<FamilyDescriptor> families) throws StatusException {
+    refuseCombination(
+        StatusException.Code.INVALID_ARGUMENT, "atomic_flush", "enable_pipelined_write");
+    refuseCombination(StatusException.Code.NOT_SUPPORTED, "allow_mmap_reads", "use_direct_reads");
+    refuseCombination(
+        StatusException.Code.NOT_SUPPORTED,
+        "allow_mmap_writes",
+        "use_direct_io_for_flush_and_compaction");
+    if (getLong("keeplogfilenum") == 0) {
+      throw new StatusException(
+          StatusException.Code.INVALID_ARGUMENT, "keep_log_file_num must be greater than 0");
+    } else if (isEnabled("allowconcurrentmemtablewrite")
+        && families.stream().anyMatch(FamilyDescriptor::hashedMemtable)) {
+      throw new StatusException(
+          StatusException.Code.INVALID_ARGUMENT,
+          "a hashed memtable is incompatible with allow_concurrent_memtable_write");
+    }
+  }
+
+  private void refuseCombination(StatusException.Code code, String firstName, String secondName)
+      throws StatusException {
+    if (isEnabled(OptionCatalog.toKey(firstName)) && isEnabled(OptionCatalog.toKey(secondName))) {
+      throw new StatusException(code, firstName + " is incompatible with " + secondName);
+    }
   }
 
   DatabaseOptions createDatabaseOptions(DatabaseOptions.Access access) {

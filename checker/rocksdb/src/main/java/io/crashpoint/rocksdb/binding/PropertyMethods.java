@@ -2,7 +2,7 @@ package io.crashpoint.rocksdb.binding;
 
 import io.crashpoint.rocksdb.engine.ColumnFamily;
 import io.crashpoint.rocksdb.engine.Database;
-import io.crashpoint.rocksdb.engine.Treap;
+import io.crashpoint.rocksdb.engine.Mutation;
 import io.crashpoint.rocksdb.engine.UnsupportedFeatureException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ final class PropertyMethods {
       Pattern.compile(
           "block-cache-(capacity|usage|pinned-usage)|estimate-table-readers-mem|compaction-pending"
               + "|estimate-pending-compaction-bytes|num-running-compactions|is-write-stopped"
-              + "|actual-delayed-write-rate|num-(entries|deletes)-imm-mem-tables|num-immutable-mem-table-flushed");
+              + "|actual-delayed-write-rate|num-immutable-mem-table-flushed");
 
   private PropertyMethods() {}
 
@@ -65,8 +65,8 @@ final class PropertyMethods {
     Database database = call.getDatabase();
     String name = property.startsWith(PREFIX) ? property.substring(PREFIX.length()) : "";
     return switch (name) {
-      case "estimate-num-keys" -> Treap.countEntries(database.getContent(family, false));
-      case "num-entries-active-mem-table" -> family.getMemtableEntryCount();
+      case "estimate-num-keys" -> family.estimateKeyCount();
+      case "num-entries-active-mem-table" -> family.listActiveEntries().size();
       case "cur-size-active-mem-table", "cur-size-all-mem-tables", "size-all-mem-tables" ->
           family.getMemtableBytes();
       case "total-sst-files-size", "live-sst-files-size", "estimate-live-data-size" -> {
@@ -76,10 +76,15 @@ final class PropertyMethods {
         }
         yield byteCount;
       }
-      case "mem-table-flush-pending", "num-running-flushes", "num-immutable-mem-table" -> {
-        database.waitForBackgroundWork();
-        yield 0;
-      }
+      case "mem-table-flush-pending" ->
+          database.pollFlushes(() -> database.isFlushPending(family) ? 1 : 0);
+      case "num-running-flushes" -> database.pollFlushes(() -> database.isFlushRunning() ? 1 : 0);
+      case "num-immutable-mem-table" ->
+          database.pollFlushes(() -> family.listFrozenEntries().isEmpty() ? 0 : 1);
+      case "num-entries-imm-mem-tables" ->
+          database.pollFlushes(() -> family.listFrozenEntries().size());
+      case "num-deletes-imm-mem-tables" ->
+          database.pollFlushes(() -> Mutation.countDeletions(family.listFrozenEntries()));
       default -> {
         if (!ZERO_PROPERTIES.matcher(name).matches()) {
           throw new UnsupportedFeatureException("the property " + property);

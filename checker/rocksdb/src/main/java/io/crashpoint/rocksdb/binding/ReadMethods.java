@@ -14,7 +14,11 @@ final class ReadMethods {
   /** The results of {@code keyMayExist} with a value. */
   private static final byte NOT_EXISTING = 0;
 
+  private static final byte POSSIBLY_EXISTING = 1;
   private static final byte FOUND = 2;
+
+  /** One key in this many lies in a block that the cache lacks. */
+  private static final int UNCACHED_KEY_INTERVAL = 2;
 
   private ReadMethods() {}
 
@@ -26,14 +30,21 @@ final class ReadMethods {
         "JJ?RRJ?:I",
         call -> call.putBytes(1, readValue(call)));
     table.defineFunction("RocksDB", "multiGet", "JJ?MIsIs(Js)?:M", ReadMethods::readValues);
-    // The real engine may also report a key that does not exist, or omit a value.
     table.defineFunction(
-        "RocksDB", "key(MayExist|Exists)(Direct)?", "JJJR:Z", call -> readValue(call) != null);
+        "RocksDB", "keyExists(Direct)?", "JJJR:Z", call -> readValue(call) != null);
+    table.defineFunction(
+        "RocksDB",
+        "keyMayExist(Direct)?",
+        "JJJR:Z",
+        call -> isUncached(call) || readValue(call) != null);
     table.defineFunction(
         "RocksDB",
         "keyMayExistFoundValue",
         "JJJR:M",
         call -> {
+          if (isUncached(call)) {
+            return new byte[][] {{POSSIBLY_EXISTING}, {}};
+          }
           byte[] value = readValue(call);
           return value == null ? new byte[][] {{NOT_EXISTING}, {}} : new byte[][] {{FOUND}, value};
         });
@@ -42,6 +53,9 @@ final class ReadMethods {
         "keyMayExistDirectFoundValue",
         "JJJRR:Is",
         call -> {
+          if (isUncached(call)) {
+            return new int[] {POSSIBLY_EXISTING, 0};
+          }
           int length = call.putBytes(1, readValue(call));
           return length < 0 ? new int[] {NOT_EXISTING, 0} : new int[] {FOUND, length};
         });
@@ -53,7 +67,14 @@ final class ReadMethods {
         "J:J",
         call -> call.registerObject(call.getDatabase().createSnapshot()));
     table.defineProcedure(
-        "RocksDB", "releaseSnapshot", "JJ", call -> call.handles().removeObject(call.getLong(1)));
+        "RocksDB",
+        "releaseSnapshot",
+        "JJ",
+        call -> {
+          if (call.handles().removeObject(call.getLong(1)) != null) {
+            call.getDatabase().releaseSnapshot();
+          }
+        });
     table.defineFunction(
         "Snapshot",
         "getSequenceNumber",
@@ -67,8 +88,22 @@ final class ReadMethods {
     OptionValues options = call.getOptions("ReadOptions");
     long snapshot = options.getLong("snapshot");
     return snapshot == 0
-        ? database.getContent(family, options.getLong("readtier") == PERSISTED_TIER)
+        ? database.getContent(family, isPersistedOnly(options))
         : call.resolveHandle(snapshot, Database.Snapshot.class).contentByFamily().get(family);
+  }
+
+  static boolean isPersistedOnly(OptionValues readOptions) {
+    return readOptions.getLong("readtier") == PERSISTED_TIER;
+  }
+
+  /**
+   * Returns whether {@code keyMayExist} answers true without a value, since it reads no file. The
+   * key and the node decide that, so replicas differ.
+   */
+  private static boolean isUncached(NativeCall call) {
+    byte[] key = call.getBytes(0);
+    return call.getFamily().needsTableRead(key)
+        && call.host().selectWrite(Arrays.hashCode(key), UNCACHED_KEY_INTERVAL);
   }
 
   static byte @Nullable [] readValue(NativeCall call) {

@@ -34,7 +34,11 @@ final class TransactionMethods {
         "getForUpdate",
         "JJRJ?ZZ:R",
         call -> {
-          call.getObject(0, Transaction.class).trackKey(call.getFamily().getId(), call.getBytes(0));
+          boolean shouldValidate = call.getBoolean(-1);
+          if (shouldValidate) {
+            call.getObject(0, Transaction.class)
+                .trackKey(call.getFamily().getId(), call.getBytes(0));
+          }
           return ReadMethods.readValue(call);
         });
   }

@@ -106,6 +106,11 @@ final class WriteMethods {
   }
 
   private static void writeBatch(NativeCall call, List<Mutation> mutations) throws IOException {
+    if (call.getObject(0, Object.class) instanceof TransactionalDatabase
+        && mutations.stream().anyMatch(mutation -> mutation.kind() == Mutation.Kind.DELETE_RANGE)) {
+      throw new StatusException(
+          StatusException.Code.NOT_SUPPORTED, "an OptimisticTransactionDB deletes no ranges");
+    }
     OptionValues options = call.getOptions("WriteOptions");
     call.getDatabase()
         .writeBatch(mutations, !options.isEnabled("disablewal"), options.isEnabled("sync"));

@@ -3,6 +3,7 @@ package io.crashpoint.rocksdb.engine;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,11 @@ public final class BackupDirectory {
   private final boolean shouldSync;
   private final List<Integer> backupIds = new ArrayList<>();
 
+  /** The backups that were incomplete at the open. RocksDB neither lists nor restores them. */
+  private final List<Integer> corruptIds = new ArrayList<>();
+
+  private int lastAllocatedId;
+
   public BackupDirectory(Path root, boolean shouldSync) throws IOException {
     this.root = root;
     this.shouldSync = shouldSync;
@@ -25,11 +31,14 @@ public final class BackupDirectory {
     metadataDirectory = root.resolve("meta");
     RecordFiles.createDirectory(filesDirectory);
     RecordFiles.createDirectory(metadataDirectory);
-    RecordFiles.listNames(metadataDirectory).stream()
-        .filter(name -> name.matches("\\d{1,9}"))
-        .map(Integer::valueOf)
-        .sorted()
-        .forEach(backupIds::add);
+    for (String name : RecordFiles.listNames(metadataDirectory)) {
+      if (name.matches("\\d{1,9}")) {
+        int id = Integer.parseInt(name);
+        (isComplete(id) ? backupIds : corruptIds).add(id);
+        lastAllocatedId = Math.max(lastAllocatedId, id);
+      }
+    }
+    backupIds.sort(null);
   }
 
   /** Returns the ids in ascending order. */
@@ -43,18 +52,20 @@ public final class BackupDirectory {
   }
 
   public void createBackup(Database database, boolean shouldFlush) throws IOException {
-    int id = getLatestId() + 1;
+    int id = lastAllocatedId + 1;
     Path target = getFilesDirectory(id);
     DatabaseDirectory.deleteDatabaseFiles(target);
     RecordFiles.createDirectory(target);
-    Path source = database.getDirectory();
     database.runLocked(
         () -> {
-          database.flushFamilies(shouldFlush ? database.listFamilies() : List.of());
+          if (shouldFlush) {
+            database.flushForExport();
+          }
           database.flushWal(true, false);
           DatabaseDirectory.exportLiveFiles(database, target, false, shouldSync);
+          Path source = database.getDirectory();
           for (String name : WriteAheadLog.selectNames(RecordFiles.listNames(source))) {
-            copyFile(source.resolve(name), target.resolve(name));
+            RecordFiles.copyFile(source.resolve(name), target.resolve(name), shouldSync);
           }
         });
     String names = String.join("\n", RecordFiles.listNames(target));
@@ -66,23 +77,26 @@ public final class BackupDirectory {
       syncDirectory(directory);
     }
     backupIds.add(id);
+    lastAllocatedId = id;
   }
 
   /** Deletes the database in {@code target} first, and publishes CURRENT last. */
   public void restoreBackup(int id, Path target) throws IOException {
     requireBackup(id);
-    List<byte[]> records = RecordFiles.readRecords(getMetadataFile(id)).records();
-    if (records.isEmpty()) {
+    List<String> names = readFileNames(id);
+    if (corruptIds.contains(id) || names.isEmpty()) {
       throw new StatusException(
-          StatusException.Code.CORRUPTION, "the metadata of backup " + id + " is damaged");
+          StatusException.Code.CORRUPTION,
+          "the metadata of backup " + id + " is damaged or names a missing file");
     }
     RecordFiles.createDirectory(target);
     DatabaseDirectory.deleteDatabaseFiles(target);
     Path temporary = target.resolve("CURRENT.tmp");
-    for (String name : new String(records.get(0), StandardCharsets.US_ASCII).lines().toList()) {
-      copyFile(
+    for (String name : names) {
+      RecordFiles.copyFile(
           getFilesDirectory(id).resolve(name),
-          name.equals(Manifest.CURRENT_NAME) ? temporary : target.resolve(name));
+          name.equals(Manifest.CURRENT_NAME) ? temporary : target.resolve(name),
+          shouldSync);
     }
     syncDirectory(target);
     RecordFiles.renameFile(temporary, target.resolve(Manifest.CURRENT_NAME));
@@ -93,12 +107,13 @@ public final class BackupDirectory {
     requireBackup(id);
     Files.delete(getMetadataFile(id));
     backupIds.remove(Integer.valueOf(id));
+    corruptIds.remove(Integer.valueOf(id));
     DatabaseDirectory.deleteDatabaseFiles(getFilesDirectory(id));
     RecordFiles.deleteIgnoringErrors(getFilesDirectory(id));
   }
 
   private void requireBackup(int id) throws StatusException {
-    if (!backupIds.contains(id)) {
+    if (!backupIds.contains(id) && !corruptIds.contains(id)) {
       throw new StatusException(StatusException.Code.NOT_FOUND, "Backup not found");
     }
   }
@@ -111,8 +126,21 @@ public final class BackupDirectory {
     return metadataDirectory.resolve(Integer.toString(id));
   }
 
-  private void copyFile(Path source, Path target) throws IOException {
-    RecordFiles.writeFile(target, RecordFiles.readFile(source), shouldSync);
+  /** Returns no names if the metadata of the backup {@code id} is damaged. */
+  private List<String> readFileNames(int id) throws IOException {
+    List<byte[]> records = RecordFiles.readRecords(getMetadataFile(id)).records();
+    return records.isEmpty()
+        ? List.of()
+        : new String(records.get(0), StandardCharsets.US_ASCII).lines().toList();
+  }
+
+  private boolean isComplete(int id) throws IOException {
+    List<String> names = readFileNames(id);
+    try {
+      return !names.isEmpty() && RecordFiles.listNames(getFilesDirectory(id)).containsAll(names);
+    } catch (NoSuchFileException exception) {
+      return false;
+    }
   }
 
   private void syncDirectory(Path directory) throws IOException {

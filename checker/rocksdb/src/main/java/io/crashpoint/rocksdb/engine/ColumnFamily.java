@@ -13,6 +13,12 @@ public final class ColumnFamily {
   private FamilyDescriptor descriptor;
   private long memtableBytes;
 
+  /** The number of mutations at the start of the memtable that a requested flush will save. */
+  private int frozenCount;
+
+  /** The first WAL that has none of the frozen mutations. */
+  private long unfrozenWalNumber;
+
   /** Recovery skips this family's mutations in every WAL with a lower number. */
   long firstWalNumber;
 
@@ -38,8 +44,24 @@ public final class ColumnFamily {
     return memtableBytes;
   }
 
-  public int getMemtableEntryCount() {
-    return memtable.size();
+  /** Returns the mutations of the memtable that no requested flush will save. */
+  public List<Mutation> listActiveEntries() {
+    return memtable.subList(frozenCount, memtable.size());
+  }
+
+  public List<Mutation> listFrozenEntries() {
+    return memtable.subList(0, frozenCount);
+  }
+
+  /** As in RocksDB, each write to the memtable counts as a key, and each deletion cancels one. */
+  public long estimateKeyCount() {
+    long entryCount = Treap.countEntries(flushedContent) + memtable.size();
+    return Math.max(0, entryCount - 2 * Mutation.countDeletions(memtable));
+  }
+
+  /** Returns whether only the read of a table file can tell if {@code key} exists. */
+  public boolean needsTableRead(byte[] key) {
+    return Treap.findNearest(flushedContent, key, 1, true) != null && !overlapsMemtable(key, key);
   }
 
   void setDescriptor(FamilyDescriptor descriptor) {
@@ -64,10 +86,34 @@ public final class ColumnFamily {
     }
   }
 
-  void clearMemtable() {
-    flushedContent = content;
-    memtable.clear();
-    memtableBytes = 0;
+  /** Freezes the whole memtable. Later mutations go to the WAL {@code walNumber} or a later one. */
+  void freezeMemtable(long walNumber) {
+    frozenCount = memtable.size();
+    unfrozenWalNumber = walNumber;
+  }
+
+  long getUnfrozenWalNumber() {
+    return unfrozenWalNumber;
+  }
+
+  /** Returns the content of the table files and the frozen mutations. */
+  @Nullable Treap computeFrozenContent() {
+    if (frozenCount == memtable.size()) {
+      return content;
+    }
+    Treap root = flushedContent;
+    for (Mutation mutation : listFrozenEntries()) {
+      root = applyMutation(root, mutation);
+    }
+    return root;
+  }
+
+  /** Removes the frozen mutations, which a table file now has, from the memtable. */
+  void releaseFrozenEntries() {
+    flushedContent = computeFrozenContent();
+    listFrozenEntries().clear();
+    frozenCount = 0;
+    memtableBytes = memtable.stream().mapToLong(Mutation::countBytes).sum();
   }
 
   /** Both {@code firstKey} and {@code lastKey} are inclusive. */

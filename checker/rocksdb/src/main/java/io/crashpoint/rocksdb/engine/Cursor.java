@@ -1,6 +1,7 @@
 package io.crashpoint.rocksdb.engine;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -9,28 +10,43 @@ public final class Cursor {
   /**
    * The keys that a cursor visits.
    *
-   * @param lowerBound inclusive, or null
-   * @param upperBound exclusive, or null
+   * @param lowerBound reads the inclusive bound, or null. RocksDB keeps only a pointer to a bound
+   * @param upperBound reads the exclusive bound, or null
    * @param prefixLength with {@code prefix_same_as_start}, the length of the prefix; otherwise 0
    * @param hashedLength the length of the prefix outside of which a hashed memtable has no order,
    *     or 0
    */
   public record Range(
-      byte @Nullable [] lowerBound,
-      byte @Nullable [] upperBound,
+      Supplier<byte @Nullable []> lowerBound,
+      Supplier<byte @Nullable []> upperBound,
       int prefixLength,
       int hashedLength) {}
 
   private final Database database;
+  private final ColumnFamily family;
+  private final @Nullable Treap baseContent;
+  private final @Nullable Transaction transaction;
   private final Supplier<@Nullable Treap> content;
   private final Range range;
   private @Nullable Treap entry;
   private byte[] seekKey = {};
 
-  public Cursor(Database database, Supplier<@Nullable Treap> content, Range range) {
+  /**
+   * The prefix of {@code range} applies to {@code baseContent}, and to no write of {@code
+   * transaction}.
+   */
+  public Cursor(
+      Database database,
+      ColumnFamily family,
+      @Nullable Treap baseContent,
+      @Nullable Transaction transaction,
+      Range range) {
     this.database = database;
-    this.content = content;
+    this.family = family;
+    this.baseContent = baseContent;
+    this.transaction = transaction;
     this.range = range;
+    content = transaction == null ? () -> baseContent : transaction.createView(family, baseContent);
   }
 
   public boolean isValid() {
@@ -43,7 +59,7 @@ public final class Cursor {
    */
   public void seekEntry(byte @Nullable [] key, int direction) {
     database.requireOpen();
-    byte[] bound = direction > 0 ? range.lowerBound : range.upperBound;
+    byte[] bound = readEndBound(-direction);
     boolean outside =
         bound != null && (key == null || direction * Arrays.compareUnsigned(key, bound) <= 0);
     if (range.hashedLength > 0 && key == null && bound == null) {
@@ -52,10 +68,11 @@ public final class Cursor {
     entry =
         Treap.findNearest(
             content.get(), outside ? bound : key, direction, !outside || direction > 0);
-    if (entry != null) {
-      seekKey = key == null ? entry.key() : key;
-    }
-    checkRange();
+    byte[] startKey = key != null ? key : bound;
+    Treap firstEntry =
+        startKey == null ? Treap.findNearest(baseContent, null, direction, true) : null;
+    seekKey = firstEntry != null ? firstEntry.key() : Objects.requireNonNullElse(startKey, seekKey);
+    checkRange(direction);
   }
 
   public void advanceEntry(int direction) {
@@ -63,7 +80,7 @@ public final class Cursor {
       throw createUnorderedScanException();
     }
     entry = Treap.findNearest(content.get(), getEntry().key(), direction, false);
-    checkRange();
+    checkRange(direction);
   }
 
   public Treap getEntry() {
@@ -75,16 +92,25 @@ public final class Cursor {
     return entry;
   }
 
-  private void checkRange() {
-    if (entry != null && !isInRange(entry.key())) {
-      entry = null;
-    }
+  /** Returns the bound at which a scan in {@code direction} ends. */
+  private byte @Nullable [] readEndBound(int direction) {
+    return (direction > 0 ? range.upperBound : range.lowerBound).get();
   }
 
-  private boolean isInRange(byte[] key) {
-    return (range.lowerBound == null || Arrays.compareUnsigned(key, range.lowerBound) >= 0)
-        && (range.upperBound == null || Arrays.compareUnsigned(key, range.upperBound) < 0)
-        && hasSeekPrefix(key, range.prefixLength);
+  private void checkRange(int direction) {
+    while (entry != null
+        && !hasSeekPrefix(entry.key(), range.prefixLength)
+        && (transaction == null || !transaction.hasWritten(family, entry.key()))) {
+      entry =
+          transaction == null
+              ? null
+              : Treap.findNearest(content.get(), entry.key(), direction, false);
+    }
+    byte[] bound = entry == null ? null : readEndBound(direction);
+    if (bound != null
+        && (Arrays.compareUnsigned(getEntry().key(), bound) >= 0) == (direction > 0)) {
+      entry = null;
+    }
   }
 
   private boolean hasSeekPrefix(byte[] key, int length) {

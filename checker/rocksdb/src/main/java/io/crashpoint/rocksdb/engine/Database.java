@@ -8,11 +8,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +32,12 @@ public final class Database {
   private final DatabaseOptions options;
   private final DatabaseFiles files;
   private final Manifest manifest;
-  private final Set<ColumnFamily> deferredFamilies = new LinkedHashSet<>();
+  private final FlushQueue flushQueue;
   private final List<Transaction> transactions = new ArrayList<>();
   private @Nullable IOException backgroundError;
   private boolean hasWritesWithoutWal;
+  private boolean isFlushPolled;
+  private int snapshotCount;
   private boolean closed;
 
   /** Recovers or creates the database in {@code directory}. */
@@ -47,6 +48,7 @@ public final class Database {
     this.options = options;
     files = new DatabaseRecovery(directory, options, descriptors).recoverFiles();
     manifest = files.getManifest();
+    flushQueue = new FlushQueue(files, options.atomicFlush());
   }
 
   public Path getDirectory() {
@@ -86,7 +88,12 @@ public final class Database {
   public Snapshot createSnapshot() {
     Map<ColumnFamily, @Nullable Treap> contentByFamily = new HashMap<>();
     manifest.listFamilies().forEach(family -> contentByFamily.put(family, family.content));
+    snapshotCount++;
     return new Snapshot(manifest.lastSequence, contentByFamily);
+  }
+
+  public void releaseSnapshot() {
+    snapshotCount--;
   }
 
   public void writeBatch(List<Mutation> mutations, boolean usesWal, boolean shouldSync)
@@ -94,16 +101,12 @@ public final class Database {
     if (shouldSync && !usesWal) {
       throw new StatusException(
           StatusException.Code.INVALID_ARGUMENT, "Sync writes has to enable WAL.");
-    } else if (options.access() == DatabaseOptions.Access.TRANSACTIONAL
-        && mutations.stream().anyMatch(mutation -> mutation.kind() == Mutation.Kind.DELETE_RANGE)) {
-      throw new StatusException(
-          StatusException.Code.NOT_SUPPORTED, "an OptimisticTransactionDB deletes no ranges");
     }
     runWrite(
         () -> {
           if (usesWal) {
             byte[] batch = Mutation.encodeBatch(manifest.lastSequence + 1, mutations);
-            files.getWal().appendBatch(batch, options.manualWalFlush());
+            files.appendBatch(batch, options.manualWalFlush());
           }
           if (shouldSync) {
             flushWal(true, true);
@@ -118,36 +121,72 @@ public final class Database {
 
   /** RocksDB's {@code SyncWAL} syncs without flushing the buffer of {@code manual_wal_flush}. */
   public void flushWal(boolean shouldFlushBuffer, boolean shouldSync) throws IOException {
+    if (options.isReadOnly() && shouldFlushBuffer && !shouldSync) {
+      return;
+    }
     runWrite(
         () -> {
           if (shouldFlushBuffer) {
             files.getWal().flushBuffer();
           }
           if (shouldSync) {
-            files.getWal().syncFile();
+            files.syncWals();
           }
         });
   }
 
-  /** Even with {@code atomic_flush}, only the given {@code families} are flushed. */
-  public void flushFamilies(Collection<ColumnFamily> families) throws IOException {
-    runWrite(
-        () -> {
-          finishDeferredFlush();
-          flushMemtables(families);
-        });
-  }
-
-  /** Requests a flush without waiting for it, so a crash in the next few writes precedes it. */
-  public void deferFlush(Collection<ColumnFamily> families) throws IOException {
-    runWrite(() -> deferredFamilies.addAll(families));
-  }
-
-  /** Completes the flush of {@link #deferFlush}, for a caller that waits for background work. */
-  public void waitForBackgroundWork() throws IOException {
-    if (!deferredFamilies.isEmpty() && backgroundError == null) {
-      flushFamilies(List.of());
+  /**
+   * Flushes before a checkpoint or a backup. A pause is refused even if the memtables are empty,
+   * because a workload's harness flushes first, and a library need not.
+   */
+  void flushForExport() throws IOException {
+    if (!options.isReadOnly()) {
+      flushQueue.requireUnpaused();
+      requestFlush(listFamilies(), true);
     }
+  }
+
+  /** Without {@code shouldWait}, a crash in the next few writes precedes the flush. */
+  public void requestFlush(Collection<ColumnFamily> families, boolean shouldWait)
+      throws IOException {
+    if (!families.stream().allMatch(manifest::hasFamily)) {
+      throw new UnsupportedFeatureException("a flush of a dropped column family");
+    }
+    runWrite(() -> flushQueue.requestFlush(families, shouldWait));
+  }
+
+  /**
+   * Returns the {@code property} of the flushes. After a result above 0, the next call first
+   * advances the oldest flush by one state. So a caller that polls sees each state, and its wait
+   * ends no later than the property requires.
+   */
+  public long pollFlushes(LongSupplier property) {
+    if (isFlushPolled) {
+      runBackgroundWork(flushQueue::advanceFlush);
+    }
+    long value = property.getAsLong();
+    isFlushPolled = value > 0;
+    return value;
+  }
+
+  public boolean isFlushPending(ColumnFamily family) {
+    return flushQueue.isPending(family);
+  }
+
+  public boolean isFlushRunning() {
+    return flushQueue.isRunning();
+  }
+
+  /** Waits for the requested flushes, and starts no other until the work is continued. */
+  public void pauseBackgroundWork() {
+    if (!flushQueue.isPaused()) {
+      runBackgroundWork(flushQueue::finishFlushes);
+    }
+    flushQueue.pauseFlushes();
+  }
+
+  public void continueBackgroundWork() throws IOException {
+    flushQueue.resumeFlushes();
   }
 
   /** A null {@code firstKey} or {@code lastKey} makes RocksDB flush without a test for overlap. */
@@ -156,6 +195,7 @@ public final class Database {
       throws IOException {
     runWrite(
         () -> {
+          flushQueue.requireUnpaused();
           if (firstKey == null || lastKey == null || family.overlapsMemtable(firstKey, lastKey)) {
             flushAutomatically(family);
           }
@@ -169,9 +209,13 @@ public final class Database {
   /** A failure before the manifest is written leaves the database usable. */
   public void ingestTables(ColumnFamily family, List<Path> paths, boolean shouldMove)
       throws IOException {
+    if (paths.isEmpty()) {
+      throw new StatusException(
+          StatusException.Code.INVALID_ARGUMENT, "the list of external files is empty");
+    }
     List<List<Mutation>> tables = new ArrayList<>();
     for (Path path : paths) {
-      tables.add(RecordFiles.readTable(path));
+      tables.add(RecordFiles.readExternalTable(path));
     }
     runLocked(
         () -> {
@@ -187,7 +231,7 @@ public final class Database {
             numbers.add(
                 shouldMove
                     ? files.linkTable(paths.get(index))
-                    : files.writeTable(tables.get(index)));
+                    : files.writeTable(tables.get(index), true));
           }
           runWrite(
               () -> {
@@ -208,17 +252,7 @@ public final class Database {
             throw new StatusException(
                 StatusException.Code.INVALID_ARGUMENT, "Column family already exists");
           }
-          runWrite(
-              () -> {
-                ColumnFamily family = manifest.addFamily(descriptor);
-                family.firstWalNumber = files.getWal().getNumber();
-                try {
-                  files.appendToManifest();
-                } catch (IOException exception) {
-                  manifest.removeFamily(family);
-                  throw exception;
-                }
-              });
+          runWrite(() -> files.createFamily(descriptor));
         });
     return getFamily(descriptor.name());
   }
@@ -231,7 +265,6 @@ public final class Database {
     runWrite(
         () -> {
           manifest.removeFamily(family);
-          deferredFamilies.remove(family);
           files.appendToManifest();
           files.deleteObsoleteFiles();
         });
@@ -246,7 +279,7 @@ public final class Database {
         () -> {
           try {
             if (hasWritesWithoutWal && !options.avoidFlushDuringShutdown()) {
-              flushFamilies(listFamilies());
+              requestFlush(listFamilies(), true);
             }
           } catch (IOException ignored) {
             // RocksDB ignores the status of this flush.
@@ -254,6 +287,10 @@ public final class Database {
           closed = true;
           files.close();
         });
+    if (snapshotCount > 0) {
+      throw new StatusException(
+          StatusException.Code.ABORTED, "Cannot close DB with unreleased snapshot.");
+    }
   }
 
   /** Throws {@link InvalidAccessException} if this database has been closed. */
@@ -307,11 +344,13 @@ public final class Database {
   private void resumeAfterFullDisk() throws IOException {
     long walNumber = manifest.allocateFileNumber();
     for (ColumnFamily family : manifest.listFamilies()) {
+      family.freezeMemtable(walNumber);
       files.replaceTables(family);
       family.firstWalNumber = walNumber;
     }
     files.startFiles(walNumber);
-    manifest.listFamilies().forEach(ColumnFamily::clearMemtable);
+    manifest.listFamilies().forEach(ColumnFamily::releaseFrozenEntries);
+    flushQueue.cancelFlushes();
     backgroundError = null;
   }
 
@@ -336,6 +375,9 @@ public final class Database {
    * run.
    */
   private void runBackgroundFlushes(List<Mutation> mutations) {
+    if (flushQueue.isPaused()) {
+      return;
+    }
     HashStream64 stream = Hashing.komihash5_0().hashStream();
     mutations.forEach(
         mutation -> stream.putByteArray(mutation.key()).putByteArray(mutation.value()));
@@ -345,8 +387,8 @@ public final class Database {
             ? Math.floorMod(hash, mutations.size())
             : -1;
     try {
-      if (!deferredFamilies.isEmpty() && host.selectWrite(hash + 1, DEFERRED_FLUSH_INTERVAL)) {
-        finishDeferredFlush();
+      if (host.selectWrite(hash + 1, DEFERRED_FLUSH_INTERVAL)) {
+        flushQueue.finishFlush();
       }
       for (int index = 0; index < mutations.size(); index++) {
         ColumnFamily family =
@@ -361,22 +403,15 @@ public final class Database {
     }
   }
 
-  private void finishDeferredFlush() throws IOException {
-    flushMemtables(List.copyOf(deferredFamilies));
-    deferredFamilies.clear();
+  private void runBackgroundWork(EngineHost.Operation operation) {
+    try {
+      runWrite(operation);
+    } catch (IOException ignored) {
+      // As in RocksDB, only later writes report the failure.
+    }
   }
 
   private void flushAutomatically(ColumnFamily family) throws IOException {
-    flushMemtables(options.atomicFlush() ? listFamilies() : List.of(family));
-  }
-
-  private void flushMemtables(Collection<ColumnFamily> families) throws IOException {
-    if (options.atomicFlush()) {
-      files.flushMemtables(families, true);
-    } else {
-      for (ColumnFamily family : families) {
-        files.flushMemtables(List.of(family), false);
-      }
-    }
+    flushQueue.requestFlush(options.atomicFlush() ? listFamilies() : List.of(family), true);
   }
 }

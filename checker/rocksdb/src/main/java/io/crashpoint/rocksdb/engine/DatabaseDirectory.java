@@ -43,7 +43,7 @@ public final class DatabaseDirectory {
     RecordFiles.createDirectory(temporary);
     database.runLocked(
         () -> {
-          database.flushFamilies(database.listFamilies());
+          database.flushForExport();
           exportLiveFiles(database, temporary, true, true);
         });
     // RocksDB omits this sync. Under the model portable, that gap would be blamed on the caller.
@@ -89,19 +89,28 @@ public final class DatabaseDirectory {
    */
   static void exportLiveFiles(
       Database database, Path target, boolean shouldLink, boolean shouldSync) throws IOException {
+    if (database.getOptions().isReadOnly()
+        && database.listFamilies().stream().anyMatch(family -> !family.memtable.isEmpty())) {
+      throw new UnsupportedFeatureException(
+          "a copy of a read-only database with writes in its WAL, which only some releases include");
+    }
     for (ColumnFamily family : database.listFamilies()) {
       for (Path table : database.listTables(family)) {
         Path copy = target.resolve(table.getFileName());
         if (shouldLink) {
           Files.createLink(copy, table);
         } else {
-          RecordFiles.writeFile(copy, RecordFiles.readFile(table), shouldSync);
+          RecordFiles.copyFile(table, copy, shouldSync);
         }
       }
     }
     DatabaseFiles files = database.getFiles();
-    RecordFiles.writeFile(
-        target.resolve(files.getManifestName()), files.getManifest().encodeRecord(), shouldSync);
+    // The manifest of a read-only database also names the families that were not opened.
+    byte[] manifest =
+        database.getOptions().isReadOnly()
+            ? RecordFiles.readFile(database.getDirectory().resolve(files.getManifestName()))
+            : files.getManifest().encodeRecord();
+    RecordFiles.writeFile(target.resolve(files.getManifestName()), manifest, shouldSync);
     RecordFiles.writeFile(target.resolve(Manifest.CURRENT_NAME), files.encodeCurrent(), shouldSync);
   }
 }

@@ -7,8 +7,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,6 +30,9 @@ final class DatabaseFiles implements Closeable {
   private @Nullable FileChannel manifestFile;
   private @Nullable WriteAheadLog wal;
 
+  /** The unsynced WALs before {@link #wal}, whose flush has not run yet. */
+  private final Deque<WriteAheadLog> previousWals = new ArrayDeque<>();
+
   /** A read-only database has no {@code lockFile}. */
   DatabaseFiles(Path directory, Manifest manifest, @Nullable FileChannel lockFile) {
     this.directory = directory;
@@ -46,6 +50,10 @@ final class DatabaseFiles implements Closeable {
 
   WriteAheadLog getWal() {
     return Objects.requireNonNull(wal);
+  }
+
+  void readManifest() throws IOException {
+    manifestNumber = manifest.readCurrent(directory);
   }
 
   String getManifestName() {
@@ -90,58 +98,81 @@ final class DatabaseFiles implements Closeable {
     file.force(false);
   }
 
-  /** Writes the memtables of {@code candidates} to table files, and publishes them atomically. */
-  void flushMemtables(Collection<ColumnFamily> candidates, boolean atomicFlush) throws IOException {
-    List<ColumnFamily> families =
-        candidates.stream().filter(family -> !family.memtable.isEmpty()).toList();
-    if (families.isEmpty()) {
-      return;
+  /** Adds a column family with a manifest record of its own. */
+  ColumnFamily createFamily(FamilyDescriptor descriptor) throws IOException {
+    ColumnFamily family = manifest.addFamily(descriptor);
+    family.firstWalNumber = getWal().getNumber();
+    try {
+      appendToManifest();
+    } catch (IOException exception) {
+      manifest.removeFamily(family);
+      throw exception;
     }
-    if (getWal().hasRecords()) {
-      try (WriteAheadLog closedWal = getWal()) {
-        closedWal.flushBuffer();
-        wal = new WriteAheadLog(directory, manifest.allocateFileNumber());
-        if (manifest.listFamilies().size() > 1 || atomicFlush) {
-          closedWal.syncFile();
-        }
-      }
+    return family;
+  }
+
+  /** Continues with a new WAL, unless the current one is empty. Syncs nothing. */
+  void switchWal() throws IOException {
+    WriteAheadLog previousWal = getWal();
+    if (previousWal.hasRecords()) {
+      previousWal.flushBuffer();
+      wal = new WriteAheadLog(directory, manifest.allocateFileNumber());
+      previousWals.add(previousWal);
     }
+  }
+
+  void appendBatch(byte[] batch, boolean isBuffered) throws IOException {
+    // RocksDB omits this sync. A hole between two WALs would be blamed on the caller.
+    closePreviousWals(true);
+    getWal().appendBatch(batch, isBuffered);
+  }
+
+  void syncWals() throws IOException {
+    closePreviousWals(true);
+    getWal().syncFile();
+  }
+
+  /** Writes the frozen mutations of {@code families} to tables, and publishes them atomically. */
+  void flushFrozenMemtables(List<ColumnFamily> families, boolean atomicFlush) throws IOException {
+    closePreviousWals(manifest.listFamilies().size() > 1 || atomicFlush);
     for (ColumnFamily family : families) {
-      writeMemtable(family);
+      writeFrozenMemtable(family);
+      family.firstWalNumber = family.getUnfrozenWalNumber();
     }
     for (ColumnFamily family : manifest.listFamilies()) {
-      if (family.memtable.isEmpty() || families.contains(family)) {
+      if (family.memtable.isEmpty()) {
         family.firstWalNumber = getWal().getNumber();
       }
     }
     commitTables();
-    families.forEach(ColumnFamily::clearMemtable);
+    families.forEach(ColumnFamily::releaseFrozenEntries);
   }
 
-  void writeMemtable(ColumnFamily family) throws IOException {
+  void writeFrozenMemtable(ColumnFamily family) throws IOException {
     if (family.tableNumbers.size() + 1 >= COMPACTION_TABLE_COUNT
         && family.getDescriptor().automaticCompaction()) {
       replaceTables(family);
     } else {
-      family.tableNumbers.add(writeTable(family.memtable));
+      family.tableNumbers.add(writeTable(family.listFrozenEntries(), false));
     }
   }
 
-  /** Writes the whole content of {@code family}, with its memtable, to one table file. */
+  /** Writes the table files and the frozen mutations of {@code family} to one table file. */
   void replaceTables(ColumnFamily family) throws IOException {
     List<Mutation> entries = new ArrayList<>();
     Treap.visitEntries(
-        family.content,
+        family.computeFrozenContent(),
         (key, value) -> entries.add(new Mutation(Mutation.Kind.PUT, 0, key, value)));
-    List<Long> numbers = entries.isEmpty() ? List.of() : List.of(writeTable(entries));
+    List<Long> numbers = entries.isEmpty() ? List.of() : List.of(writeTable(entries, false));
     family.tableNumbers.clear();
     family.tableNumbers.addAll(numbers);
   }
 
   /** Returns the number of a new, synced table file with {@code mutations}. */
-  long writeTable(List<Mutation> mutations) throws IOException {
+  long writeTable(List<Mutation> mutations, boolean isExternal) throws IOException {
     long number = manifest.allocateFileNumber();
-    RecordFiles.writeFile(getTablePath(number), RecordFiles.encodeTable(mutations), true);
+    RecordFiles.writeFile(
+        getTablePath(number), RecordFiles.encodeTable(mutations, isExternal), true);
     return number;
   }
 
@@ -188,8 +219,18 @@ final class DatabaseFiles implements Closeable {
   private void closeWal() throws IOException {
     WriteAheadLog lastWal = wal;
     wal = null;
-    if (lastWal != null) {
-      lastWal.close();
+    try (lastWal) {
+      closePreviousWals(false);
+    }
+  }
+
+  private void closePreviousWals(boolean shouldSync) throws IOException {
+    while (!previousWals.isEmpty()) {
+      try (WriteAheadLog previousWal = previousWals.remove()) {
+        if (shouldSync) {
+          previousWal.syncFile();
+        }
+      }
     }
   }
 }

@@ -15,8 +15,7 @@ public record DatabaseOptions(
   /** The way in which a database is opened. */
   public enum Access {
     READ_ONLY,
-    READ_WRITE,
-    TRANSACTIONAL
+    READ_WRITE
   }
 
   boolean isReadOnly() {

@@ -57,7 +57,7 @@ final class DatabaseRecovery {
       if (!options.isReadOnly() && options.errorIfExists()) {
         throw createInvalidArgument(directory + ": exists (error_if_exists is true)");
       }
-      manifest.readCurrent(directory);
+      files.readManifest();
     } else if (options.createIfMissing()) {
       createDatabase(files, walNames);
     } else {
@@ -72,11 +72,11 @@ final class DatabaseRecovery {
       replayWal(manifest, name);
     }
     checkTablesAgainstWal(manifest);
-    addMissingFamilies(manifest);
     if (!options.isReadOnly()) {
       fileNames.forEach(name -> manifest.reserveFileNumber(Manifest.parseFileNumber(name)));
       saveRecoveredState(files);
     }
+    createMissingFamilies(files);
   }
 
   private void createDatabase(DatabaseFiles files, List<String> walNames) throws IOException {
@@ -166,13 +166,14 @@ final class DatabaseRecovery {
     }
   }
 
-  private void addMissingFamilies(Manifest manifest) throws IOException {
+  /** The database already exists, so a crash can leave it with only some of its families. */
+  private void createMissingFamilies(DatabaseFiles files) throws IOException {
     for (FamilyDescriptor descriptor : descriptors) {
-      if (manifest.findFamily(descriptor.name()) == null) {
+      if (files.getManifest().findFamily(descriptor.name()) == null) {
         if (options.isReadOnly() || !options.createMissingFamilies()) {
           throw createInvalidArgument("Column family not found: " + formatName(descriptor));
         }
-        manifest.addFamily(descriptor);
+        files.createFamily(descriptor);
       }
     }
   }
@@ -181,8 +182,9 @@ final class DatabaseRecovery {
     long walNumber = files.getManifest().allocateFileNumber();
     for (ColumnFamily family : files.getManifest().listFamilies()) {
       if (!family.memtable.isEmpty() && !options.avoidFlushDuringRecovery()) {
-        files.writeMemtable(family);
-        family.clearMemtable();
+        family.freezeMemtable(walNumber);
+        files.writeFrozenMemtable(family);
+        family.releaseFrozenEntries();
       }
       if (family.memtable.isEmpty()) {
         family.firstWalNumber = walNumber;

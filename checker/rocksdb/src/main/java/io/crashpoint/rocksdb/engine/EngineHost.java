@@ -13,7 +13,7 @@ public interface EngineHost {
 
   Path resolvePath(String name);
 
-  /** Returns whether background work follows a write: true for one in {@code interval} hashes. */
+  /** Selects one in {@code interval} hashes, such as the writes that background work follows. */
   boolean selectWrite(long contentHash, int interval);
 
   /** Runs {@code operation} while holding the reentrant {@code monitor}, also during a sync. */

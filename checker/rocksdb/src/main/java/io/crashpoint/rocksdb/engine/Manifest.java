@@ -27,8 +27,8 @@ final class Manifest {
   private long lastFileNumber;
   private int nextFamilyId;
 
-  /** Loads the state from the manifest that CURRENT names. */
-  void readCurrent(Path directory) throws IOException {
+  /** Loads the state from the manifest that CURRENT names, and returns that file's number. */
+  long readCurrent(Path directory) throws IOException {
     String current = new String(RecordFiles.readFile(directory.resolve(CURRENT_NAME)), US_ASCII);
     if (!current.endsWith("\n") || parseFileNumber(current.strip()) < 0) {
       throw new StatusException(
@@ -56,6 +56,7 @@ final class Manifest {
       }
       familiesById.put(family.getId(), family);
     }
+    return parseFileNumber(current.strip());
   }
 
   byte[] encodeRecord() throws IOException {
@@ -102,6 +103,10 @@ final class Manifest {
 
   void removeFamily(ColumnFamily family) {
     familiesById.remove(family.getId());
+  }
+
+  boolean hasFamily(ColumnFamily family) {
+    return familiesById.containsKey(family.getId());
   }
 
   @Nullable ColumnFamily findFamily(int id) {

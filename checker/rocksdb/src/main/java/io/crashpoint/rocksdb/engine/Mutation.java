@@ -42,6 +42,11 @@ public record Mutation(Kind kind, int familyId, byte[] key, byte[] value) {
         + (kind.hasValue ? countVarintBytes(value.length) + value.length : 0);
   }
 
+  /** Counts the deletions of single keys. */
+  public static long countDeletions(List<Mutation> mutations) {
+    return mutations.stream().filter(mutation -> !mutation.kind.hasValue).count();
+  }
+
   /** Returns the bytes that {@code WriteBatch.data} returns in RocksDB. */
   public static byte[] encodeBatch(long sequence, List<Mutation> mutations) {
     int byteCount = BATCH_HEADER_BYTES;

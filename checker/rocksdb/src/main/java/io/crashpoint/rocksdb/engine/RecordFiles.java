@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** File calls that ignore interrupts, as native code does, and records with checksums. */
 public final class RecordFiles {
   private static final int HEADER_BYTES = 8;
+  private static final long EXTERNAL_SEQUENCE = 1;
 
   /** The valid prefix of a file, and the bytes that follow it. */
   record Content(List<byte[]> records, ByteBuffer remainder) {
@@ -72,6 +73,10 @@ public final class RecordFiles {
         file.force(false);
       }
     }
+  }
+
+  static void copyFile(Path source, Path target, boolean shouldSync) throws IOException {
+    writeFile(target, readFile(source), shouldSync);
   }
 
   static void deleteIgnoringErrors(Path path) {
@@ -150,17 +155,31 @@ public final class RecordFiles {
     return computeChecksum(payload) == input.getInt(offset + Integer.BYTES) ? payload : null;
   }
 
-  static byte[] encodeTable(List<Mutation> mutations) {
-    return encodeRecord(Mutation.encodeBatch(0, mutations));
+  /** A table is external if {@code SstFileWriter} has written it. */
+  static byte[] encodeTable(List<Mutation> mutations, boolean isExternal) {
+    return encodeRecord(Mutation.encodeBatch(isExternal ? EXTERNAL_SEQUENCE : 0, mutations));
   }
 
   public static List<Mutation> readTable(Path path) throws IOException {
+    return Mutation.decodeBatch(readTableRecord(path));
+  }
+
+  static List<Mutation> readExternalTable(Path path) throws IOException {
+    byte[] batch = readTableRecord(path);
+    if (Mutation.decodeSequence(batch) != EXTERNAL_SEQUENCE) {
+      throw new StatusException(
+          StatusException.Code.CORRUPTION, "External file version not found in " + path);
+    }
+    return Mutation.decodeBatch(batch);
+  }
+
+  private static byte[] readTableRecord(Path path) throws IOException {
     Content content = readRecords(path);
     if (!content.isComplete() || content.records.size() != 1) {
       throw new StatusException(
           StatusException.Code.CORRUPTION, "table file " + path + " is truncated or damaged");
     }
-    return Mutation.decodeBatch(content.records.get(0));
+    return content.records.get(0);
   }
 
   public static int computeChecksum(byte[] payload) {

@@ -13,6 +13,7 @@ public final class StatusException extends IOException {
     NOT_SUPPORTED(3),
     INVALID_ARGUMENT(4),
     IO_ERROR(5),
+    ABORTED(10),
     BUSY(11);
 
     private final int value;

@@ -37,7 +37,7 @@ public final class TableWriter implements Closeable {
           StatusException.Code.INVALID_ARGUMENT, "Cannot create sst file with no entries");
     }
     try (openFile) {
-      RecordFiles.appendBytes(openFile, RecordFiles.encodeTable(mutations));
+      RecordFiles.appendBytes(openFile, RecordFiles.encodeTable(mutations, true));
       openFile.force(false);
     }
   }

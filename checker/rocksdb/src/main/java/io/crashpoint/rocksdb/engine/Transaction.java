@@ -3,6 +3,7 @@ package io.crashpoint.rocksdb.engine;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,14 @@ public final class Transaction {
   private record Key(int familyId, ByteBuffer bytes) {
     Key(int familyId, byte[] bytes) {
       this(familyId, ByteBuffer.wrap(bytes));
+    }
+
+    boolean isInRange(Mutation deletion) {
+      byte[] key = new byte[bytes.capacity()];
+      bytes.get(0, key);
+      return familyId == deletion.familyId()
+          && Arrays.compareUnsigned(key, deletion.key()) >= 0
+          && Arrays.compareUnsigned(key, deletion.value()) < 0;
     }
   }
 
@@ -82,7 +91,11 @@ public final class Transaction {
     return Treap.findValue(new Overlay(family, content, writes).get(), key);
   }
 
-  public Supplier<@Nullable Treap> createView(ColumnFamily family, @Nullable Treap content) {
+  boolean hasWritten(ColumnFamily family, byte[] key) {
+    return !mutationsByTrackedKey.getOrDefault(new Key(family.getId(), key), List.of()).isEmpty();
+  }
+
+  Supplier<@Nullable Treap> createView(ColumnFamily family, @Nullable Treap content) {
     return new Overlay(family, content, mutations);
   }
 
@@ -113,6 +126,9 @@ public final class Transaction {
   }
 
   void recordWrite(Mutation mutation) {
-    conflicting |= mutationsByTrackedKey.containsKey(new Key(mutation.familyId(), mutation.key()));
+    conflicting |=
+        mutation.kind() == Mutation.Kind.DELETE_RANGE
+            ? mutationsByTrackedKey.keySet().stream().anyMatch(key -> key.isInRange(mutation))
+            : mutationsByTrackedKey.containsKey(new Key(mutation.familyId(), mutation.key()));
   }
 }

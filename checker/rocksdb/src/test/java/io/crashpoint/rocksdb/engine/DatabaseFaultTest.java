@@ -15,8 +15,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,13 +132,88 @@ class DatabaseFaultTest {
     Database database = openDatabase(new TestHost(), disk, true);
     appendByte(database, 1, false, false);
 
-    database.deferFlush(database.listFamilies());
+    database.requestFlush(database.listFamilies(), false);
     assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
         .isEmpty();
 
-    database.waitForBackgroundWork();
+    database.pauseBackgroundWork();
     assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
         .containsExactly(1);
+  }
+
+  @Test
+  void aKillDuringTheFirstOpenCanLeaveOnlyTheDefaultFamily() throws IOException {
+    List<DiskState> states = new ArrayList<>();
+    interceptor =
+        call -> {
+          states.add(disk.captureState());
+          return null;
+        };
+    openDatabase(new TestHost(), disk, true);
+    states.add(disk.captureState());
+
+    Set<Integer> familyCounts = new HashSet<>();
+    for (DiskState state : states) {
+      Path directory =
+          new SimulatedDisk(state.createImage(DiskModel.PROCESS, Loss.NONE), CallInterceptor.NONE)
+              .getRoot()
+              .resolve("database");
+      if (Files.exists(directory.resolve(Manifest.CURRENT_NAME))) {
+        familyCounts.add(DatabaseDirectory.listFamilyNames(directory).size());
+      }
+    }
+    assertThat(familyCounts).containsExactlyInAnyOrder(1, 2);
+  }
+
+  @Test
+  void aFlushIsNotDurableOnceItIsNoLongerPending() throws IOException {
+    Database database = openDatabase(new TestHost(), disk, true);
+    appendByte(database, 1, false, false);
+    database.requestFlush(database.listFamilies(), false);
+    LongSupplier pending = () -> database.isFlushPending(database.getDefaultFamily()) ? 1 : 0;
+    LongSupplier running = () -> database.isFlushRunning() ? 1 : 0;
+
+    assertThat(List.of(database.pollFlushes(pending), database.pollFlushes(pending)))
+        .containsExactly(1L, 0L);
+    assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
+        .isEmpty();
+    assertThat(List.of(database.pollFlushes(running), database.pollFlushes(running)))
+        .containsExactly(1L, 0L);
+    assertThat(recoverValues(disk.captureState().createImage(DiskModel.PROCESS, Loss.NONE)).get(0))
+        .containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LINUX, false", "LINUX, true", "PORTABLE, false", "PORTABLE, true"})
+  void aCrashAmongRequestedFlushesKeepsEverySyncedWrite(DiskModel model, boolean atomicFlush)
+      throws IOException {
+    Database database = openDatabase(new TestHost(), disk, atomicFlush);
+    RecordFiles.syncDirectory(disk.getRoot());
+    List<CrashPoint> crashPoints = new ArrayList<>();
+    interceptor =
+        call -> {
+          crashPoints.add(new CrashPoint(disk.captureState(), syncedCount));
+          return null;
+        };
+    for (int count = 1; count <= WRITE_COUNT; count++) {
+      boolean shouldSync = count % 4 == 0;
+      appendByte(database, count, true, shouldSync);
+      syncedCount = shouldSync ? count : syncedCount;
+      if (count % 3 == 0) {
+        database.requestFlush(database.listFamilies(), false);
+      }
+    }
+
+    for (CrashPoint point : crashPoints) {
+      for (Loss loss : point.state.listLosses(model)) {
+        for (byte[] value : recoverValues(point.state.createImage(model, loss))) {
+          assertThat(value)
+              .as("after %s", point.state.describeLoss(model, loss))
+              .isEqualTo(createSequence(value.length))
+              .hasSizeGreaterThanOrEqualTo(point.syncedCount);
+        }
+      }
+    }
   }
 
   @ParameterizedTest
@@ -144,7 +222,7 @@ class DatabaseFaultTest {
       throws IOException {
     Database database = openDatabase(new TestHost(), disk, true, avoidsFlush);
     appendByte(database, 1, false, false);
-    database.deferFlush(database.listFamilies());
+    database.requestFlush(database.listFamilies(), false);
 
     database.closeDatabase();
 
@@ -160,7 +238,7 @@ class DatabaseFaultTest {
     for (int count = 1; count <= 2; count++) {
       lastRecordOffset = Files.size(manifest);
       appendByte(database, count, false, false);
-      database.flushFamilies(database.listFamilies());
+      database.requestFlush(database.listFamilies(), true);
     }
     database.closeDatabase();
 
@@ -181,7 +259,7 @@ class DatabaseFaultTest {
         directory.resolve(WriteAheadLog.selectNames(RecordFiles.listNames(directory)).get(0));
     appendByte(database, 1, true, true);
     appendByte(database, 2, true, true);
-    database.flushFamilies(List.of(database.getDefaultFamily()));
+    database.requestFlush(List.of(database.getDefaultFamily()), true);
     database.closeDatabase();
 
     invertBit(wal, 10);

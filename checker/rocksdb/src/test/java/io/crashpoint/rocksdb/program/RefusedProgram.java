@@ -4,13 +4,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.DbPath;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.HashLinkedListMemTableConfig;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
+import org.rocksdb.ReadTier;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.TtlDB;
 import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteOptions;
@@ -24,6 +30,7 @@ public final class RefusedProgram {
     Options options =
         new Options()
             .setCreateIfMissing(true)
+            .setAllowConcurrentMemtableWrite(false)
             .useFixedLengthPrefixExtractor(1)
             .setMemTableConfig(new HashLinkedListMemTableConfig());
     RocksDB database = RocksDB.open(options, root.toString());
@@ -34,7 +41,7 @@ public final class RefusedProgram {
         database.newIterator(
             new ReadOptions()
                 .setTotalOrderSeek(mode.equals("totalOrder"))
-                .setPrefixSameAsStart(!mode.equals("fromKey")));
+                .setPrefixSameAsStart(mode.equals("samePrefix") || mode.equals("fromStart")));
     if (mode.equals("fromStart")) {
       iterator.seekToFirst();
     } else {
@@ -61,6 +68,30 @@ public final class RefusedProgram {
       case "property" -> database.getProperty("rocksdb.num-snapshots");
       case "hashed scan from start" -> scanHashedMemtable(root.resolve("hashed"), "fromStart");
       case "hashed scan from key" -> scanHashedMemtable(root.resolve("hashed"), "fromKey");
+      case "paused checkpoint" -> {
+        database.pauseBackgroundWork();
+        Checkpoint.create(database).createCheckpoint(root.resolve("checkpoint").toString());
+      }
+      case "read-only checkpoint" -> {
+        database.put(key, key);
+        Checkpoint.create(RocksDB.openReadOnly(root.toString()))
+            .createCheckpoint(root + "/checkpoint");
+      }
+      case "persisted iterator" ->
+          database.newIterator(new ReadOptions().setReadTier(ReadTier.PERSISTED_TIER));
+      case "dropped flush" -> {
+        ColumnFamilyHandle family = database.createColumnFamily(new ColumnFamilyDescriptor(key));
+        database.dropColumnFamily(family);
+        database.flush(new FlushOptions(), family);
+      }
+      case "closed bound" -> {
+        database.put(key, key);
+        Slice bound = new Slice(new byte[] {2});
+        RocksIterator iterator =
+            database.newIterator(new ReadOptions().setIterateUpperBound(bound));
+        bound.close();
+        iterator.seekToFirst();
+      }
       case "closed options" -> {
         WriteOptions writeOptions = new WriteOptions();
         writeOptions.close();
