@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Prints the sizes of Ratis findings, and how many of them recur on edited builds. */
@@ -85,7 +86,8 @@ public final class Recurrence {
     }
     FindingFile file = new FindingFile(id, id, id, finding.text(), false);
     return !IS_REPLAY_ONLY
-            && FindingRerun.rerunFinding(build, file).earlier().status() == FindingStatus.ONGOING
+            && FindingRerun.rerunFinding(build, file, Set.of()).earlier().status()
+                == FindingStatus.ONGOING
         ? Outcome.RERUN
         : Outcome.LOST;
   }

@@ -58,7 +58,8 @@ final class ConfirmCommand implements Callable<Integer> {
         return ExitStatus.UNDECIDED;
       }
       SortedMap<String, String> header = new TreeMap<>(finding.finding());
-      header.put("build", build.id());
+      header.remove(Build.PROPERTIES_KEY);
+      header.putAll(build.describeOrigin());
       header.remove("trace_digest");
       Files.createDirectories(outputFile.toAbsolutePath().resolve("..").normalize());
       Files.writeString(

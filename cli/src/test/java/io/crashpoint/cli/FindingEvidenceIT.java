@@ -87,7 +87,7 @@ class FindingEvidenceIT {
       String fileText =
           new Shrinker.Result(finding, outcome.statistics(), 0)
               .finding()
-              .formatFile("raft", faulty.id());
+              .formatFile("raft", faulty.describeOrigin());
 
       Scenario saved = fixed.createScenario(ConfigReader.parse("finding", fileText));
       assertThat(Simulation.runScenario(fixed.target(), saved, RunListener.NONE).verdict())

@@ -13,6 +13,7 @@ import io.crashpoint.report.Tracking;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.CoverageGoal;
+import io.crashpoint.task.history.FindingHistory;
 import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,8 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +81,28 @@ public record CampaignInputs(
 
   public List<FindingFile> listEarlierFindings() {
     return baseline == null ? List.of() : baseline.findings();
+  }
+
+  /**
+   * Returns the findings that existed while that of {@code file} still showed, and so are not its
+   * later names. Saved findings differ from each other.
+   */
+  public Set<String> listDistinctIds(FindingFile file) {
+    List<FindingHistory> histories = tracking.history().findings();
+    long lastNumber =
+        histories.stream()
+            .filter(history -> history.facts().id().equals(file.id()))
+            .mapToLong(history -> history.last().number())
+            .findFirst()
+            .orElse(0);
+    return Stream.concat(
+            histories.stream()
+                .filter(history -> history.first().number() <= lastNumber)
+                .map(history -> history.facts().id()),
+            listEarlierFindings().stream()
+                .filter(other -> file.saved() && other.saved())
+                .map(FindingFile::id))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the methods whose change may have caused the finding {@code findingId}. */

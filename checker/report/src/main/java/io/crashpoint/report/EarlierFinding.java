@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param findingIds the findings of this build that are this one: {@code id}, or those that its own
  *     scenario shows instead
  * @param baselineText the content of its file in the baseline; null if it is only a saved finding
+ * @param faultMissed whether it is not reproduced only because its scenario misses a fault or step
  */
 public record EarlierFinding(
     String id,
@@ -23,18 +24,43 @@ public record EarlierFinding(
     FindingStatus status,
     String detail,
     List<String> findingIds,
-    @Nullable String baselineText) {
+    @Nullable String baselineText,
+    boolean faultMissed) {
+
   public EarlierFinding withStatus(FindingStatus otherStatus, String otherDetail) {
     return new EarlierFinding(
-        id, group, title, signature, otherStatus, otherDetail, findingIds, baselineText);
+        id,
+        group,
+        title,
+        signature,
+        otherStatus,
+        otherDetail,
+        findingIds,
+        baselineText,
+        /* faultMissed= */ false);
+  }
+
+  public EarlierFinding withMissedFault() {
+    return new EarlierFinding(
+        id,
+        group,
+        title,
+        signature,
+        status,
+        detail,
+        findingIds,
+        baselineText,
+        /* faultMissed= */ true);
   }
 
   public EarlierFinding withFindingIds(List<String> otherIds) {
-    return new EarlierFinding(id, group, title, signature, status, detail, otherIds, baselineText);
+    return new EarlierFinding(
+        id, group, title, signature, status, detail, otherIds, baselineText, faultMissed);
   }
 
   public EarlierFinding withBaselineText(String otherText) {
-    return new EarlierFinding(id, group, title, signature, status, detail, findingIds, otherText);
+    return new EarlierFinding(
+        id, group, title, signature, status, detail, findingIds, otherText, faultMissed);
   }
 
   /** Two files may hold one id; it is fixed only if both are. */

@@ -61,12 +61,7 @@ public record ReportedGroup(
         .values()
         .forEach(
             absent ->
-                groups.add(
-                    new ReportedGroup(
-                        Collections.min(absent.stream().map(EarlierFinding::status).toList()),
-                        List.of(),
-                        absent,
-                        "")));
+                groups.add(new ReportedGroup(computeAbsentStatus(absent), List.of(), absent, "")));
     return groups;
   }
 
@@ -93,6 +88,17 @@ public record ReportedGroup(
   private static FindingStatus computeStatus(
       CampaignReport report, List<ReportedFinding> findings) {
     return Collections.min(findings.stream().map(report::getStatus).toList());
+  }
+
+  /** A fix of one finding says nothing about another, unless it has removed that one's fault. */
+  private static FindingStatus computeAbsentStatus(List<EarlierFinding> absent) {
+    FindingStatus status = Collections.min(absent.stream().map(EarlierFinding::status).toList());
+    return status == FindingStatus.FIXED
+            && absent.stream()
+                .anyMatch(
+                    earlier -> earlier.status() != FindingStatus.FIXED && !earlier.faultMissed())
+        ? FindingStatus.NOT_REPRODUCED
+        : status;
   }
 
   /** Returns the id of the first finding. */

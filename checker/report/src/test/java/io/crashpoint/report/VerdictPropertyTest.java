@@ -152,7 +152,7 @@ class VerdictPropertyTest {
         List.of(
             createEarlier(SIGNATURES.get(0), "stall", FindingStatus.NOT_REPRODUCED),
             createEarlier("other stall", "stall", FindingStatus.FIXED),
-            createEarlier("first", "vote", FindingStatus.NOT_REPRODUCED),
+            createEarlier("first", "vote", FindingStatus.NOT_REPRODUCED).withMissedFault(),
             createEarlier("second", "vote", FindingStatus.FIXED));
 
     assertThat(createReport("", SIGNATURES, SIGNATURES, baseline).formatHeadline())
@@ -222,7 +222,7 @@ class VerdictPropertyTest {
   private static EarlierFinding createEarlier(
       String signature, String group, FindingStatus status) {
     String id = Signatures.computeId(signature);
-    return new EarlierFinding(id, group, "", signature, status, "", List.of(id), null);
+    return new EarlierFinding(id, group, "", signature, status, "", List.of(id), null, false);
   }
 
   private static <T> List<T> drawSubset(
@@ -235,7 +235,7 @@ class VerdictPropertyTest {
     List<EarlierFinding> baseline =
         List.of(
             createGroupMember("a1", "a", FindingStatus.FIXED),
-            createGroupMember("a2", "a", FindingStatus.NOT_REPRODUCED),
+            createGroupMember("a2", "a", FindingStatus.NOT_REPRODUCED).withMissedFault(),
             createGroupMember("b1", "b", FindingStatus.NOT_REPRODUCED),
             createGroupMember("c1", "c", FindingStatus.FIXED),
             createGroupMember("c2", "c", FindingStatus.ONGOING));
@@ -243,6 +243,20 @@ class VerdictPropertyTest {
     assertThat(createReport("", List.of(), List.of(), baseline).listCarriedFindings())
         .map(EarlierFinding::id)
         .containsExactly("b1", "c2");
+  }
+
+  @Test
+  void aFindingThatAnotherBugHidesOutlastsTheFixOfItsGroup() {
+    List<EarlierFinding> baseline =
+        List.of(
+            createGroupMember("a1", "a", FindingStatus.FIXED),
+            createGroupMember("a2", "a", FindingStatus.NOT_REPRODUCED));
+
+    CampaignReport report = createReport("", List.of(), List.of(), baseline);
+
+    assertThat(report.listCarriedFindings()).map(EarlierFinding::id).containsExactly("a2");
+    assertThat(new WorkList(report).getNight().fixedIds()).containsExactly("a1");
+    assertThat(report.formatHeadline()).endsWith("1 not reproduced");
   }
 
   @Test
@@ -254,7 +268,8 @@ class VerdictPropertyTest {
   }
 
   private static EarlierFinding createGroupMember(String id, String group, FindingStatus status) {
-    return new EarlierFinding(id, group, "title", "signature", status, "detail", List.of(id), "");
+    return new EarlierFinding(
+        id, group, "title", "signature", status, "detail", List.of(id), "", false);
   }
 
   private static CampaignReport createReport(

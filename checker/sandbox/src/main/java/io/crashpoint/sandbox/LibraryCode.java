@@ -73,6 +73,10 @@ public final class LibraryCode {
         .getOrDefault(name, Method.ABSENT);
   }
 
+  public synchronized boolean hasMethod(String name) {
+    return methodsByClass.computeIfAbsent(getClassName(name), this::readMethods).containsKey(name);
+  }
+
   /** Returns whether loading and compiling a copy of the library takes seconds. */
   public synchronized boolean isLarge() {
     return getFilesByClass().size() > MAX_SMALL_CLASS_COUNT;

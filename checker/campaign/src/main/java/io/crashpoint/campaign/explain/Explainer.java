@@ -97,7 +97,7 @@ public final class Explainer {
     FailingRun original = reproduceFinding();
     FailingRun run = shrinkRun(original);
 
-    String draft = run.createFinding("").formatFile(build.bundle().name(), build.id());
+    String draft = run.createFinding("").formatFile(build.bundle().name(), build.describeOrigin());
     CampaignConfig config = ConfigReader.parse(Explanation.FINDING_FILE_NAME, draft);
     Finding finding =
         run.createFinding(build.createFactory(config).formatSeed(Schedule.createFresh(0, 0)));
@@ -166,7 +166,7 @@ public final class Explainer {
         run.getCause(),
         measureRun(original),
         measureRun(run),
-        finding.formatFile(build.bundle().name(), build.id()),
+        finding.formatFile(build.bundle().name(), build.describeOrigin()),
         recording.evidence(),
         locations,
         contrast.getResult(),

@@ -2,36 +2,26 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
-import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
-import io.crashpoint.simulator.fault.CrashPoint;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
-import java.util.HashSet;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
-import java.util.function.BiPredicate;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whether a build has the bug of a finding. A refactoring renames files and call sites, and
- * moves storage calls, so this compares the rule and the {@link CausalCall}, not ids, and also runs
- * {@link ScenarioVariants}.
+ * moves storage calls, so this runs {@link ScenarioVariants} too, and asks {@link FindingMatcher}.
  */
 public final class BisectCheck {
 
   private static final int MAX_VARIANT_COUNT = 1_000;
-
-  private static final Pattern EXCEPTION_NAME = Pattern.compile("\\w+(Exception|Error)\\b");
 
   /** What a build shows. */
   public enum Answer {
@@ -44,22 +34,16 @@ public final class BisectCheck {
   /** An answer with its reason. */
   public record Result(Answer answer, String reason) {}
 
-  /** The storage call that is not synced, or that opens a crash window. */
-  private record CausalCall(String kind, String fileRole) {
-    private static final Pattern SIGNATURE_START =
-        Pattern.compile(
-            "(?:%s|%s after )([\\w-]+) of (\\S+?)(?:[:,]? |$)"
-                .formatted(Cause.MISSING_SYNC_PREFIX, Cause.CRASH_WINDOW));
+  private final Build build;
+  private final FindingMatcher matcher;
 
-    static Optional<CausalCall> parseSignature(String signature) {
-      Matcher matcher = SIGNATURE_START.matcher(signature);
-      return matcher.lookingAt()
-          ? Optional.of(new CausalCall(matcher.group(1), matcher.group(2)))
-          : Optional.empty();
-    }
+  /** Describes the first run that may show the bug. */
+  private @Nullable String doubt;
+
+  private BisectCheck(Build build, CampaignConfig finding) {
+    this.build = build;
+    matcher = new FindingMatcher(build, finding, Set.of());
   }
-
-  private BisectCheck() {}
 
   /** Returns the rule of {@code finding}; throws {@link ConfigException} if it is no finding. */
   public static String readRule(CampaignConfig finding) {
@@ -74,51 +58,35 @@ public final class BisectCheck {
    * Returns whether the scenario of {@code finding} itself, and not only a variant, has its bug.
    */
   public static boolean isReproduced(Build build, CampaignConfig finding) {
-    return checkBuild(build, finding, /* runVariants= */ false).answer() == Answer.BAD;
+    String rule = readRule(finding);
+    Scenario scenario = build.createScenario(finding);
+    return WatchedTask.callWatched(
+        "the run of a finding",
+        () -> {
+          RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+          return outcome.violation() != null
+              && outcome.violation().rule().getId().equals(rule)
+              && new BisectCheck(build, finding).showsBug(scenario, outcome);
+        });
   }
 
   public static Result checkBuild(Build build, CampaignConfig finding) {
-    return checkBuild(build, finding, /* runVariants= */ true);
+    var unused = readRule(finding);
+    return new BisectCheck(build, finding).judgeBuild(finding);
   }
 
-  private static Result checkBuild(Build build, CampaignConfig finding, boolean runVariants) {
-    String rule = readRule(finding);
-    String exceptionName = findExceptionName(finding.finding().getOrDefault("message", ""));
+  private Result judgeBuild(CampaignConfig finding) {
     RecordedScenario recorded = new RecordedScenario(build, finding, "bisect");
-    Scenario ownScenario = build.createScenario(finding);
-    Set<String> fileRoles = new HashSet<>();
-    RunOutcome own =
-        WatchedTask.callWatched(
-            "a run of --bisect", () -> collectFileRoles(build, ownScenario, fileRoles));
-    // A build without the file's role may have the same file under another name.
-    Optional<CausalCall> expectedCall =
-        CausalCall.parseSignature(finding.finding().getOrDefault("signature", ""))
-            .filter(call -> fileRoles.contains(call.fileRole()));
-    BiPredicate<Scenario, RunOutcome> showsBug =
-        (scenario, outcome) -> {
-          Violation violation = outcome.violation();
-          return violation != null
-              && violation.rule().getId().equals(rule)
-              && findExceptionName(violation.message()).equals(exceptionName)
-              && (expectedCall.isEmpty()
-                  || Attributor.findCauses(build.target(), scenario, outcome).stream()
-                      .map(cause -> CausalCall.parseSignature(cause.signature()))
-                      .anyMatch(expectedCall::equals));
-        };
-    String symptom =
-        rule
-            + expectedCall
-                .map(call -> " by a " + call.kind() + " of " + call.fileRole())
-                .orElse("");
-    if (WatchedTask.callWatched("a run of --bisect", () -> showsBug.test(ownScenario, own))) {
+    RunOutcome own = WatchedTask.callWatched("a run of --bisect", recorded::runUnchanged);
+    String symptom = matcher.describeFinding();
+    if (WatchedTask.callWatched(
+        "a run of --bisect", () -> showsBug(build.createScenario(finding), own))) {
       return new Result(Answer.BAD, "its scenario breaks " + symptom);
     }
-    if (!runVariants) {
-      return new Result(Answer.SKIP, "its scenario does not break " + symptom);
-    }
+
     ScenarioVariants variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
     if (variants.runUntil(
-        (schedule, outcome) -> showsBug.test(recorded.createScenario(schedule), outcome))) {
+        (schedule, outcome) -> showsBug(recorded.createScenario(schedule), outcome))) {
       return new Result(
           Answer.BAD,
           "variant " + variants.getVariantCount() + " of its scenario breaks " + symptom);
@@ -129,13 +97,8 @@ public final class BisectCheck {
     if (other != null) {
       return new Result(Answer.SKIP, "its scenario ends at another violation: " + other.message());
     }
-    String stall =
-        Optional.ofNullable(own.statistics().getUndecidedStall())
-            .orElse(variants.getUndecidedStall());
-    if (stall != null && rule.equals(Rule.NO_PROGRESS.getId())) {
-      return new Result(Answer.SKIP, stall);
-    }
-    String reason = RecordingCheck.findShortfall(build.id(), finding).orElse(null);
+    String reason =
+        doubt != null ? doubt : RecordingCheck.findShortfall(build.id(), finding).orElse(null);
     if (reason != null) {
       return new Result(Answer.SKIP, reason);
     }
@@ -146,22 +109,18 @@ public final class BisectCheck {
             .formatted(passedCount, variantCount, symptom));
   }
 
-  /** Runs {@code scenario}, and adds the role of each file that it uses to {@code fileRoles}. */
-  private static RunOutcome collectFileRoles(
-      Build build, Scenario scenario, Set<String> fileRoles) {
-    return Simulation.runScenario(
-        build.target(),
-        scenario,
-        new RunListener() {
-          @Override
-          public void onCrashPoint(CrashPoint point) {
-            fileRoles.add(Signatures.normalizeRole(point.address().role()));
-          }
-        });
-  }
-
-  /** Unrelated exceptions break the same rules; returns an empty string if there is none. */
-  private static String findExceptionName(String message) {
-    return EXCEPTION_NAME.matcher(message).results().map(MatchResult::group).findFirst().orElse("");
+  private boolean showsBug(Scenario scenario, RunOutcome outcome) {
+    List<Cause> causes =
+        outcome.violation() == null
+            ? List.of()
+            : Attributor.findCauses(build.target(), scenario, outcome);
+    FindingMatcher.Match match = matcher.matchRun(outcome, causes);
+    if (doubt == null && match == FindingMatcher.Match.UNKNOWN) {
+      doubt =
+          causes.isEmpty()
+              ? outcome.message()
+              : "a run may show the bug, as '" + causes.get(0).signature() + "'";
+    }
+    return match == FindingMatcher.Match.SAME;
   }
 }

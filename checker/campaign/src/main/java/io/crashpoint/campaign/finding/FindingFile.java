@@ -48,7 +48,8 @@ public record FindingFile(String path, String id, String group, String text, boo
         FindingStatus.NOT_REPRODUCED,
         detail,
         List.of(id),
-        saved ? null : text);
+        saved ? null : text,
+        /* faultMissed= */ false);
   }
 
   /**

@@ -1,9 +1,7 @@
 package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
-import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Check;
@@ -19,11 +17,13 @@ import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingGroup;
-import io.crashpoint.triage.finding.FindingId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,41 +59,48 @@ public final class FindingRerun {
 
   private final Build build;
   private final FindingFile file;
-  private final Map<String, String> header;
   private final RecordedScenario recorded;
+  private final FindingMatcher matcher;
   private final Map<String, FindingGroup> groups = new LinkedHashMap<>();
   private final ScenarioVariants variants;
   private final RerunBudget budget;
   private int neighbourCount;
 
-  /** A stall in one of the runs, which may be the finding. */
-  private @Nullable String undecidedStall;
+  /** The ids with which the first run that has the finding's bug shows it. */
+  private List<String> shownIds = List.of();
 
-  private FindingRerun(Build build, FindingFile file) {
-    this(build, file, RerunBudget.createUnlimited());
-  }
+  /** The id of the first violation that may be the finding's bug. */
+  private @Nullable String similarId;
 
-  private FindingRerun(Build build, FindingFile file, RerunBudget budget) {
+  /** Why the first undecided run has no verdict. */
+  private @Nullable String undecidedReason;
+
+  private FindingRerun(Build build, FindingFile file, Set<String> otherIds, RerunBudget budget) {
     this.budget = budget;
     this.build = build;
     this.file = file;
     CampaignConfig config = file.parseConfig();
-    header = config.finding();
     recorded = new RecordedScenario(build, config, PROFILE_PREFIX + file.id());
+    matcher = new FindingMatcher(build, config, otherIds);
     variants = new ScenarioVariants(recorded, MAX_VARIANT_COUNT);
   }
 
   /** Returns the configuration of the seeds in the result of {@code file}. */
   public static CampaignConfig createConfig(Build build, FindingFile file) {
-    return new FindingRerun(build, file).recorded.getConfig();
+    return new RecordedScenario(build, file.parseConfig(), PROFILE_PREFIX + file.id()).getConfig();
   }
 
-  /** Reruns {@code file} with one run at a time; it reads no file and keeps no state. */
-  public static Result rerunFinding(Build build, FindingFile file) {
+  /**
+   * Reruns {@code file} with one run at a time; it reads no file and keeps no state.
+   *
+   * @param otherIds the findings that are known to differ from that of {@code file}
+   * @throws CancellationException if the host ends one of the runs
+   */
+  public static Result rerunFinding(Build build, FindingFile file, Set<String> otherIds) {
     EarlierFinding earlier = file.createUnreproduced("");
     FindingRerun rerun;
     try {
-      rerun = new FindingRerun(build, file);
+      rerun = new FindingRerun(build, file, otherIds, RerunBudget.createUnlimited());
     } catch (IllegalArgumentException exception) {
       // Only a baseline's finding gets here: a saved one is refused before the first run.
       return new Result(
@@ -106,16 +113,17 @@ public final class FindingRerun {
     try {
       EarlierFinding judged = rerun.judgeFinding(earlier);
       return judged.status() == FindingStatus.NOT_REPRODUCED
-              && (file.saved() || rerun.undecidedStall != null)
+              && (file.saved() || rerun.undecidedReason != null)
           ? rerun.createFailure(
               judged,
               Verdict.INCONCLUSIVE,
               file.path()
                   + " did not test its finding: "
                   + judged.detail()
-                  + "; update the file"
-                  + (file.saved() ? ", or remove it from saved_findings" : ""))
+                  + (file.saved() ? "; update the file, or remove it from saved_findings" : ""))
           : new Result(judged, List.copyOf(rerun.groups.values()), List.of());
+    } catch (CancellationException exception) {
+      throw exception;
     } catch (RuntimeException exception) {
       String message = ExceptionText.sanitizeText(exception.toString());
       return rerun.createFailure(
@@ -132,7 +140,7 @@ public final class FindingRerun {
     try (RunStarts unused = new RunStarts(budget::countRun)) {
       return Optional.ofNullable(config.finding().get("id"))
           .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
-          .map(file -> new FindingRerun(build, file, budget))
+          .map(file -> new FindingRerun(build, file, Set.of(), budget))
           .flatMap(
               rerun ->
                   rerun
@@ -147,27 +155,41 @@ public final class FindingRerun {
   }
 
   private Optional<Recurrence> findUndecidedRecurrence() {
-    if (undecidedStall != null) {
-      return Optional.of(
-          new Recurrence(
-              "the file's own run passes, but with another timing " + undecidedStall, null));
+    return describeDoubt()
+        .map(doubt -> "the file's own run passes, but " + doubt)
+        .or(
+            () ->
+                budget.isExhausted() && !variants.hasMinimumCount()
+                    ? Optional.of(budget.describeExhaustion())
+                    : Optional.empty())
+        .map(description -> new Recurrence(description, null));
+  }
+
+  /** Describes a run with another timing that is {@link FindingMatcher.Match#UNKNOWN}, if any. */
+  private Optional<String> describeDoubt() {
+    if (undecidedReason != null) {
+      return Optional.of("with another timing " + undecidedReason);
     }
-    return budget.isExhausted() && !variants.hasMinimumCount()
-        ? Optional.of(new Recurrence(budget.describeExhaustion(), null))
-        : Optional.empty();
+    return Optional.ofNullable(similarId)
+        .map(id -> "another timing shows '" + getGroup(id).signature() + "', which may be its bug");
   }
 
   private Recurrence createRecurrence(String source) {
     String prefix = "the file's own run passes, but " + source;
-    FindingGroup group = groups.get(file.id());
-    return group == null
+    return isIdentified()
         ? new Recurrence(
+            prefix + " shows the finding, and is replayed instead",
+            getGroup(shownIds.get(0))
+                .example()
+                .createScenario(build.createFactory(recorded.getConfig())))
+        : new Recurrence(
             prefix
                 + " breaks its rule, which may have another cause; list the file under saved_findings to get that run",
-            null)
-        : new Recurrence(
-            prefix + " shows the finding, and is replayed instead",
-            group.example().createScenario(build.createFactory(recorded.getConfig())));
+            null);
+  }
+
+  private FindingGroup getGroup(String id) {
+    return Objects.requireNonNull(groups.get(id));
   }
 
   /** Returns the kind of run that shows the finding, if one does. */
@@ -201,28 +223,22 @@ public final class FindingRerun {
   }
 
   private EarlierFinding judgeFinding(EarlierFinding earlier) {
-    RunOutcome own = runSchedule(recorded.getSchedule());
-    if (groups.containsKey(file.id())) {
-      return earlier.withStatus(FindingStatus.ONGOING, "its scenario still shows it");
+    runSchedule(recorded.getSchedule());
+    if (isShown()) {
+      return markOngoing(earlier, "its scenario still shows it");
     }
     List<String> ownIds = List.copyOf(groups.keySet());
-    // A renamed method changes the signature, but not the trace.
-    if (isShown()
-        || (!ownIds.isEmpty()
-            && RunResult.formatDigest(own.traceDigest()).equals(header.get("trace_digest")))) {
-      return earlier
-          .withFindingIds(ownIds)
-          .withStatus(
-              FindingStatus.ONGOING,
-              "its scenario still shows it, as " + String.join(", ", ownIds));
-    }
+    String ownUndecidedReason = undecidedReason;
     String source = searchOtherTimings().orElse(null);
     if (source != null) {
-      return groups.containsKey(file.id())
-          ? earlier.withStatus(FindingStatus.ONGOING, source + " shows it")
+      return isIdentified()
+          ? markOngoing(earlier, source + " shows it")
           : earlier.withStatus(
               FindingStatus.NOT_REPRODUCED,
               "only " + source + " breaks its rule, which may have another cause");
+    }
+    if (ownUndecidedReason != null) {
+      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, ownUndecidedReason);
     }
     if (!ownIds.isEmpty()) {
       return earlier.withStatus(
@@ -234,16 +250,19 @@ public final class FindingRerun {
       throw new IllegalStateException(
           "only one of two runs of its scenario has a violation: " + violation.message());
     }
+    String reason =
+        describeDoubt()
+            .or(() -> RecordingCheck.findShortfall(build.id(), file.parseConfig()))
+            .orElse(null);
     if (scripted.verdict() != Verdict.PASS) {
-      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, scripted.message());
+      EarlierFinding missed =
+          earlier.withStatus(
+              FindingStatus.NOT_REPRODUCED,
+              scripted.message() + (reason == null ? "" : "; " + reason));
+      return reason == null ? missed.withMissedFault() : missed;
     }
-    if (undecidedStall != null) {
-      return earlier.withStatus(
-          FindingStatus.NOT_REPRODUCED, "with another timing " + undecidedStall);
-    }
-    String shortfall = RecordingCheck.findShortfall(build.id(), file.parseConfig()).orElse(null);
-    if (shortfall != null) {
-      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, shortfall);
+    if (reason != null) {
+      return earlier.withStatus(FindingStatus.NOT_REPRODUCED, reason);
     }
     return earlier.withStatus(
         FindingStatus.FIXED,
@@ -253,41 +272,64 @@ public final class FindingRerun {
                 Formats.formatCount(variants.getVariantCount(), "variant")));
   }
 
-  /**
-   * The id of a finding of an earlier release is not that of a signature, so its rule is compared.
-   */
-  private boolean isShown() {
-    return FindingId.isSignatureId(file.id())
-        ? groups.containsKey(file.id())
-        : groups.values().stream()
-            .anyMatch(group -> group.violation().rule().getId().equals(header.get("rule")));
+  private EarlierFinding markOngoing(EarlierFinding earlier, String detail) {
+    return shownIds.contains(file.id())
+        ? earlier.withStatus(FindingStatus.ONGOING, detail)
+        : earlier
+            .withFindingIds(shownIds)
+            .withStatus(FindingStatus.ONGOING, detail + ", as " + String.join(", ", shownIds));
   }
 
-  private RunOutcome runSchedule(Schedule schedule) {
-    return callWatched(
-        () -> {
-          RunOutcome outcome = recorded.runScenario(recorded.createScenario(schedule));
-          addFindings(schedule, outcome);
-          return outcome;
-        });
+  private boolean isShown() {
+    return !shownIds.isEmpty();
+  }
+
+  /** Returns whether the run that shows the finding has more than its rule in common with it. */
+  private boolean isIdentified() {
+    return matcher.hasSignature() || shownIds.contains(file.id());
+  }
+
+  private void runSchedule(Schedule schedule) {
+    var unused =
+        callWatched(
+            () -> {
+              RunOutcome outcome = recorded.runScenario(recorded.createScenario(schedule));
+              addFindings(schedule, outcome);
+              return outcome;
+            });
   }
 
   private void addFindings(Schedule schedule, RunOutcome outcome) {
     budget.addOutcome(outcome);
-    if (undecidedStall == null && Rule.NO_PROGRESS.getId().equals(header.get("rule"))) {
-      undecidedStall = outcome.statistics().getUndecidedStall();
-    }
-    if (outcome.violation() == null) {
+    Violation violation = outcome.violation();
+    if (violation == null) {
+      if (undecidedReason == null
+          && matcher.matchRun(outcome, List.of()) == FindingMatcher.Match.UNKNOWN) {
+        undecidedReason = outcome.message();
+      }
       return;
     }
     String profile = recorded.getConfig().profiles().get(0).name();
-    for (Cause cause :
-        Attributor.findCauses(build.target(), recorded.createScenario(schedule), outcome)) {
+    List<Cause> causes =
+        Attributor.findCauses(build.target(), recorded.createScenario(schedule), outcome);
+    for (Cause cause : causes) {
       groups.merge(
           cause.id(),
           FindingGroup.create(
               cause.createFinding(recorded.formatSeed(schedule), outcome), 0, profile),
           FindingGroup::mergeGroup);
+    }
+    FindingMatcher.Match match = matcher.matchRun(outcome, causes);
+    List<String> matchingIds =
+        causes.stream()
+            .filter(cause -> matcher.matchCause(violation, cause) == match)
+            .map(Cause::id)
+            .toList();
+    if (match == FindingMatcher.Match.SAME) {
+      // A run with the recorded trace shows the finding whatever its causes are.
+      shownIds = matchingIds.isEmpty() ? causes.stream().map(Cause::id).toList() : matchingIds;
+    } else if (match == FindingMatcher.Match.UNKNOWN && similarId == null) {
+      similarId = matchingIds.get(0);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.crashpoint.campaign.finding;
 
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
@@ -27,6 +29,13 @@ public final class RecordingCheck {
 
   /** Returns why a pass of {@code config} on the build {@code buildId} tests no finding, if so. */
   public static Optional<String> findShortfall(String buildId, CampaignConfig config) {
+    List<String> changedNames =
+        LibraryProperties.listChangedNames(config.finding().getOrDefault(Build.PROPERTIES_KEY, ""));
+    if (!changedNames.isEmpty()) {
+      return Optional.of(
+          "the finding did not recur, but it was found with the system properties %s, which now are unset or have other values; pass the same -D options, or remove finding.%s from the file"
+              .formatted(changedNames, Build.PROPERTIES_KEY));
+    }
     if (buildId.equals(config.finding().get("build"))) {
       return Optional.of(
           "the finding did not recur on the build on which it was found, so its file is edited or of another release, or a -D option is missing");

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Draws scenarios like a finding's, for a build whose files, storage calls or timing differ. A
@@ -49,7 +48,6 @@ public final class ScenarioVariants {
   private int passedCount;
   private int discardedRunCount;
   private long work;
-  private @Nullable String undecidedStall;
 
   ScenarioVariants(RecordedScenario recorded, int maxVariantCount) {
     this(recorded, maxVariantCount, 0);
@@ -87,9 +85,6 @@ public final class ScenarioVariants {
       if (runWatched(() -> condition.test(schedule, outcome))) {
         return true;
       }
-      if (undecidedStall == null) {
-        undecidedStall = outcome.statistics().getUndecidedStall();
-      }
       passedCount += outcome.verdict() == Verdict.PASS ? 1 : 0;
       work +=
           (discardedRunCount + variant.faults().size() + 1)
@@ -105,11 +100,6 @@ public final class ScenarioVariants {
 
   int getVariantCount() {
     return variantCount;
-  }
-
-  /** Describes the first stall of a variant that is neither a violation nor exempted, if any. */
-  @Nullable String getUndecidedStall() {
-    return undecidedStall;
   }
 
   int getPassedCount() {

@@ -157,6 +157,12 @@ public final class FindingComparison {
           "it may be another signature of "
               + String.join(", ", listReplacedIds())
               + ", which the old build shows instead with the same symptom";
+    } else if (counts.reversedCount() > 0
+        && counts.reversedCount() * HIDING_DIVISOR >= blamingCount) {
+      // With other timings, a bug of both builds fails on either one alone by chance.
+      doubt =
+          "in %s others only the old build fails, by the same cause under another name"
+              .formatted(counts.reversedCount());
     } else if (countIndependentVariants() < BLAMING_VARIANT_COUNT) {
       doubt =
           "they have %s of the %s required seeds, and in %s more the old build missed a fault or did not pass"

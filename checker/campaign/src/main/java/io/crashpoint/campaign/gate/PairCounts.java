@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  *     and whose run on the old build reached its faults and passed
  * @param blamingSeeds the seeds of those variants
  * @param discardedCount the other variants that show it on the new build
+ * @param reversedCount the variants in which the old build has what may be the finding under
+ *     another signature, while the new build breaks no rule
  * @param newCountsById the number of the new build's runs with each finding
  * @param oldCountsById the number of the old build's runs with each finding
  * @param similarIds those of the old build's findings that had a symptom of this one
@@ -32,6 +34,7 @@ public record PairCounts(
     SortedSet<Long> blamingDigests,
     SortedSet<Long> blamingSeeds,
     int discardedCount,
+    int reversedCount,
     SortedMap<String, Integer> newCountsById,
     SortedMap<String, Integer> oldCountsById,
     SortedSet<String> similarIds,
@@ -44,6 +47,7 @@ public record PairCounts(
         0,
         new TreeSet<>(),
         new TreeSet<>(),
+        0,
         0,
         new TreeMap<>(),
         new TreeMap<>(),
@@ -62,6 +66,7 @@ public record PairCounts(
         createUnion(blamingDigests, other.blamingDigests),
         createUnion(blamingSeeds, other.blamingSeeds),
         discardedCount + other.discardedCount,
+        reversedCount + other.reversedCount,
         sumCounts(newCountsById, other.newCountsById),
         sumCounts(oldCountsById, other.oldCountsById),
         createUnion(similarIds, other.similarIds),

@@ -1,6 +1,7 @@
 package io.crashpoint.campaign.gate;
 
 import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.finding.FindingMatcher;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
@@ -8,6 +9,7 @@ import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.Setting;
 import io.crashpoint.scenario.setting.Settings;
@@ -51,8 +53,10 @@ public final class PairRunner {
   private static final int MAX_MASKING_COUNT = 3;
 
   private record Trial(RunOutcome outcome, List<Cause> causes) {
+    /** A bug that shows without an earlier build explains its finding with one. */
     boolean hasFinding(String id) {
-      return causes.stream().anyMatch(cause -> cause.id().equals(id));
+      return causes.stream()
+          .anyMatch(cause -> cause.id().equals(id) || cause.withEarlierBuild().id().equals(id));
     }
   }
 
@@ -60,6 +64,7 @@ public final class PairRunner {
   private final Build oldBuild;
   private final String findingId;
   private final String causeKind;
+  private final boolean needsEarlierBuild;
   private final SortedSet<String> sameTraceIds = new TreeSet<>();
   private final SortedSet<Long> blamingDigests = new TreeSet<>();
   private final SortedSet<Long> blamingSeeds = new TreeSet<>();
@@ -69,6 +74,7 @@ public final class PairRunner {
   private final SortedMap<String, Integer> oldCountsById = new TreeMap<>();
   private int pairCount;
   private int discardedCount;
+  private int reversedCount;
   private long work;
   private boolean shownOnOld;
   private boolean hasPassedReplay;
@@ -78,6 +84,7 @@ public final class PairRunner {
     this.oldBuild = oldBuild;
     findingId = finding.id();
     causeKind = parseCauseKind(finding.signature());
+    needsEarlierBuild = finding.signature().endsWith(Signatures.EARLIER_BUILD_SUFFIX);
     symptomIds = finding.symptomIds();
   }
 
@@ -100,7 +107,7 @@ public final class PairRunner {
 
   /** Returns whether a rerun of the earlier finding {@code file} shows it on the old build. */
   public boolean rerunOnOld(FindingFile file) {
-    return FindingRerun.rerunFinding(oldBuild, file).groups().stream()
+    return FindingRerun.rerunFinding(oldBuild, file, Set.of()).groups().stream()
         .anyMatch(group -> group.id().equals(findingId));
   }
 
@@ -108,10 +115,14 @@ public final class PairRunner {
   public PairCounts runBatch(String text, int batchIndex) {
     CampaignConfig newConfig = ConfigReader.parse(findingId, text);
     CampaignConfig oldConfig = parseForOld(text);
+    FindingMatcher oldMatcher = new FindingMatcher(oldBuild, oldConfig, Set.of());
     while (!shownOnOld
         && pairCount < (work < BATCH_WORK ? BATCH_PAIR_COUNT : MIN_BATCH_PAIR_COUNT)) {
       long number = (long) batchIndex * BATCH_PAIR_COUNT + pairCount++;
-      runPair(drawVariant(newBuild, newConfig, number), drawVariant(oldBuild, oldConfig, number));
+      runPair(
+          drawVariant(newBuild, newConfig, number),
+          drawVariant(oldBuild, oldConfig, number),
+          oldMatcher);
     }
     return new PairCounts(
         shownOnOld ? "a variant of its scenario shows it on the old build" : null,
@@ -119,6 +130,7 @@ public final class PairRunner {
         blamingDigests,
         blamingSeeds,
         discardedCount,
+        reversedCount,
         newCountsById,
         oldCountsById,
         similarIds,
@@ -126,7 +138,8 @@ public final class PairRunner {
   }
 
   /** Each variant has its faults at the storage calls of its own build. */
-  private void runPair(ScenarioVariants.Draw newDraw, ScenarioVariants.Draw oldDraw) {
+  private void runPair(
+      ScenarioVariants.Draw newDraw, ScenarioVariants.Draw oldDraw, FindingMatcher oldMatcher) {
     Scenario newVariant = newDraw.scenario();
     Scenario oldVariant = oldDraw.scenario();
     Trial onNew = runTrial(newBuild, newVariant);
@@ -140,6 +153,10 @@ public final class PairRunner {
     onOld.causes().forEach(cause -> oldCountsById.merge(cause.id(), 1, Integer::sum));
     if (symptomIds.contains(FindingId.compute(onOld.outcome()))) {
       onOld.causes().forEach(cause -> similarIds.add(cause.id()));
+    }
+    if (onNew.causes().isEmpty()
+        && oldMatcher.matchRun(onOld.outcome(), onOld.causes()) == FindingMatcher.Match.SAME) {
+      reversedCount++;
     }
     if (!shown) {
       return;
@@ -200,7 +217,9 @@ public final class PairRunner {
     return first;
   }
 
-  private Trial runTrial(Build build, Scenario scenario) {
+  /** Both builds share the earlier ones, whose bugs say nothing about a finding that needs none. */
+  private Trial runTrial(Build build, Scenario recorded) {
+    Scenario scenario = needsEarlierBuild ? recorded : recorded.withoutEarlierBuild();
     Trial trial =
         WatchedTask.callWatched(
             "the comparison of " + findingId,

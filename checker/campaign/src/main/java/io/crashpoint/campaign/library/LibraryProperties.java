@@ -1,12 +1,19 @@
 package io.crashpoint.campaign.library;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.lang.management.ManagementFactory;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The system properties with which a user configures the library under test. */
@@ -16,7 +23,48 @@ public final class LibraryProperties {
       Pattern.compile(
           "-D(socks|(crashpoint|java|javax|jdk|sun|com\\.sun|https?|ftp|file|user|stdout|stderr)\\.)");
 
+  /** A build tool or an IDE passes these to its test JVM, with values that differ between runs. */
+  private static final Pattern TOOL_PROPERTY =
+      Pattern.compile("(org\\.gradle|surefire|maven|idea|junit|kotlinx)\\.");
+
   private LibraryProperties() {}
+
+  /**
+   * Returns "NAME=HASH" for each property that a finding of this JVM may need, separated by spaces.
+   * A finding file is shared, so it holds no value.
+   */
+  public static String formatHashes() {
+    return readProperties().entrySet().stream()
+        .filter(entry -> !TOOL_PROPERTY.matcher(entry.getKey()).lookingAt())
+        .map(
+            entry ->
+                URLEncoder.encode(entry.getKey(), StandardCharsets.UTF_8)
+                    + "="
+                    + hashValue(entry.getValue()))
+        .collect(Collectors.joining(" "));
+  }
+
+  /**
+   * Returns the names in a result of {@link #formatHashes} that now have another value, or none.
+   */
+  public static List<String> listChangedNames(String hashes) {
+    List<String> names = new ArrayList<>();
+    for (String entry : hashes.split(" ", -1)) {
+      String[] parts = entry.split("=", 2);
+      if (parts.length == 2) {
+        String name = URLDecoder.decode(parts[0], StandardCharsets.UTF_8);
+        String value = name.isEmpty() ? null : System.getProperty(name);
+        if (value == null || !hashValue(value).equals(parts[1])) {
+          names.add(name);
+        }
+      }
+    }
+    return names;
+  }
+
+  private static String hashValue(String value) {
+    return HexFormat.of().toHexDigits((int) Hashing.komihash5_0().hashCharsToLong(value));
+  }
 
   /** Returns the value of each such -D option of this JVM, by the property's name. */
   public static SortedMap<String, String> readProperties() {

@@ -76,7 +76,7 @@ final class OldBuildExecutor implements AutoCloseable {
         finding.formatFile(
             canaryBuild.createFactory(Canary.createConfig(inputs)),
             canaryBuild.bundle().name(),
-            canaryBuild.id());
+            canaryBuild.describeOrigin());
     if (runner.replayOnOld(text, finding.traceDigest()) || runner.isRenamedInReplays()) {
       return true;
     }
@@ -113,7 +113,7 @@ final class OldBuildExecutor implements AutoCloseable {
     return example.formatFile(
         newBuild.createFactory(task.findConfig(newBuild, inputs)),
         newBuild.bundle().name(),
-        newBuild.id());
+        newBuild.describeOrigin());
   }
 
   SearchTaskRunner getSearchRunner(int searchIndex) {

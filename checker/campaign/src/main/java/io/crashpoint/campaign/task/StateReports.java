@@ -199,7 +199,7 @@ public final class StateReports {
         .formatFile(
             build.createFactory(observed.findConfig(build, inputs)),
             build.bundle().name(),
-            build.id());
+            build.describeOrigin());
   }
 
   private static List<ReportedFinding> collectFindings(

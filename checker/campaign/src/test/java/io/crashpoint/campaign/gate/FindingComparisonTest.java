@@ -28,6 +28,7 @@ class FindingComparisonTest {
         digests,
         digests,
         0,
+        0,
         new TreeMap<>(),
         new TreeMap<>(old),
         new TreeSet<>(),
@@ -74,6 +75,7 @@ class FindingComparisonTest {
                 createBatch(index, 8, Map.of()).blamingDigests(),
                 new TreeSet<>(LongStream.range(0, seedCount).boxed().toList()),
                 0,
+                0,
                 new TreeMap<>(),
                 new TreeMap<>(),
                 new TreeSet<>(),
@@ -115,6 +117,7 @@ class FindingComparisonTest {
             new TreeSet<>(),
             new TreeSet<>(),
             0,
+            0,
             new TreeMap<>(Map.of("other", newCount)),
             new TreeMap<>(Map.of("other", 2)),
             new TreeSet<>(Set.of("other")),
@@ -140,6 +143,7 @@ class FindingComparisonTest {
             new TreeSet<>(),
             new TreeSet<>(),
             0,
+            0,
             new TreeMap<>(newCount == 0 ? Map.of() : Map.of("other", newCount)),
             new TreeMap<>(Map.of("other", oldCount)),
             new TreeSet<>(),
@@ -150,6 +154,28 @@ class FindingComparisonTest {
                 ? createBatch(0, blamingCount, Map.of()).addCounts(sameTrace)
                 : PairCounts.createEmpty(null));
     assertThat(decideStatus("other")).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, INTRODUCED", "2, UNDECIDED"})
+  void variantsThatFailOnlyOnTheOldBuildOffsetTheBlamingOnes(
+      int reversedCount, FindingStatus expected) {
+    PairCounts reversed =
+        new PairCounts(
+            null,
+            0,
+            new TreeSet<>(),
+            new TreeSet<>(),
+            0,
+            reversedCount,
+            new TreeMap<>(),
+            new TreeMap<>(),
+            new TreeSet<>(),
+            new TreeSet<>());
+
+    runRounds(index -> createBatch(index, 8, Map.of()).addCounts(reversed));
+
+    assertThat(decideStatus()).isEqualTo(expected);
   }
 
   @Test

@@ -14,7 +14,8 @@ import org.junit.jupiter.api.Test;
 final class TaskDigestTest {
   private static long computeRerunDigest(FindingStatus status, String detail) {
     EarlierFinding earlier =
-        new EarlierFinding("id", "group", "title", "signature", status, detail, List.of(), null);
+        new EarlierFinding(
+            "id", "group", "title", "signature", status, detail, List.of(), null, false);
     return FleetTaskRunner.computeDigest(
         new TaskOutput.Reran(new FindingRerun.Result(earlier, List.of(), List.of())));
   }

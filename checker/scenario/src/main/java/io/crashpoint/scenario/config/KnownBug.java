@@ -21,9 +21,11 @@ public record KnownBug(String title, String owner, String ticket, List<String> p
   private static final List<String> ENTRY_KEYS = List.of("title", "owner", "ticket", "findings");
 
   public boolean matchesFinding(String id, String signature) {
+    String plain = Signatures.removeEarlierBuildSuffix(signature);
     return patterns.stream()
-        .anyMatch(
-            pattern -> pattern.equalsIgnoreCase(id) || Mute.matchesPattern(pattern, signature));
+            .anyMatch(
+                pattern -> pattern.equalsIgnoreCase(id) || Mute.matchesPattern(pattern, signature))
+        || (!plain.equals(signature) && matchesFinding(Signatures.computeId(plain), plain));
   }
 
   /** Throws {@link ConfigException} with the line if {@code file} is invalid. */

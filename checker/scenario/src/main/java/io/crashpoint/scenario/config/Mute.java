@@ -18,9 +18,14 @@ public record Mute(Key key, String value, String reason, LocalDate until) {
     return !today.isAfter(until);
   }
 
-  /** A mute that names a node in a file role matches the finding of all nodes. */
+  /**
+   * A mute that names a node in a file role matches the finding of all nodes. That of a bug also
+   * matches the same bug with an earlier build, but not the reverse.
+   */
   public boolean matchesFinding(String id, String signature) {
+    String plain = Signatures.removeEarlierBuildSuffix(signature);
     return matchesExactly(id, signature)
+        || (!plain.equals(signature) && matchesFinding(Signatures.computeId(plain), plain))
         || Signatures.streamNodeSignatures(signature)
             .anyMatch(stored -> matchesExactly(Signatures.computeId(stored), stored));
   }

@@ -15,6 +15,9 @@ public final class Signatures {
   /** The findings of release 0.1.0 have 6 digits, and those of 0.2.0 have 12. */
   public static final int ID_DIGIT_COUNT = 10;
 
+  /** Ends the signature of a violation that its scenario shows only with an earlier build. */
+  public static final String EARLIER_BUILD_SUFFIX = ", with an earlier build";
+
   private static final String NODE_PLACEHOLDER = "NODE";
 
   /** The names end before N, which stands for a number in a role. */
@@ -38,6 +41,12 @@ public final class Signatures {
   public static String normalizeSignature(String signature) {
     return ROLE.matcher(signature)
         .replaceAll(role -> Matcher.quoteReplacement(normalizeRole(role.group())));
+  }
+
+  public static String removeEarlierBuildSuffix(String signature) {
+    return signature.endsWith(EARLIER_BUILD_SUFFIX)
+        ? signature.substring(0, signature.length() - EARLIER_BUILD_SUFFIX.length())
+        : signature;
   }
 
   /** Returns the id of the finding with {@code signature}: its first word, and its hash. */

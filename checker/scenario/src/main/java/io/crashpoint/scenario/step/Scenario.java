@@ -117,6 +117,11 @@ public record Scenario(
     return new Scenario(seed, settings, changed, steps, script, faults, masks);
   }
 
+  /** Returns this scenario with all nodes starting on the build under test. */
+  public Scenario withoutEarlierBuild() {
+    return withSettings(settings.withValue(ClusterSettings.UPGRADE_FROM, 0L));
+  }
+
   public Scenario withSettings(Settings otherSettings) {
     return new Scenario(seed, otherSettings, library, steps, script, faults, masks);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.LocalDate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,5 +42,18 @@ class MuteTest {
   private static Policy parseMute(String fields) {
     return ConfigReader.parse("test", "muted: [{" + fields + "reason: known, until: 2027-01-01}]")
         .policy();
+  }
+
+  @Test
+  void theMuteOfAnEarlierBuildsBugDoesNotMatchItsReturn() {
+    String plain = "unsynced-write of log in Log.append";
+    String earlier = plain + Signatures.EARLIER_BUILD_SUFFIX;
+
+    assertThat(new Mute(Mute.Key.SIGNATURE, earlier, "", LocalDate.MAX).matchesFinding("", plain))
+        .isFalse();
+    assertThat(
+            new Mute(Mute.Key.ID, Signatures.computeId(plain), "", LocalDate.MAX)
+                .matchesFinding("", earlier))
+        .isTrue();
   }
 }

@@ -108,6 +108,15 @@ public final class Attributor {
       Scenario scenario,
       RunOutcome outcome,
       @Nullable RunRecording recording) {
+    List<Cause> causes = attributeViolation(target, scenario, outcome, recording);
+    return UpgradeTrial.markCauses(target, scenario, outcome, causes);
+  }
+
+  static List<Cause> attributeViolation(
+      LoadedTarget target,
+      Scenario scenario,
+      RunOutcome outcome,
+      @Nullable RunRecording recording) {
     Violation violation = Objects.requireNonNull(outcome.violation());
     if (violation.rule() == Rule.NOT_LINEARIZABLE) {
       return List.of(
@@ -394,7 +403,7 @@ public final class Attributor {
           && violation.node() == node
           && violation.incarnation() == first.incarnation()
           && result.traceDigest() != outcome.traceDigest()) {
-        return findCauses(target, uncrashed, result);
+        return attributeViolation(target, uncrashed, result, null);
       }
     }
     Optional<NodeAction> failedSync = trials.findDiscardingSync(first);

@@ -67,6 +67,17 @@ public record Cause(
         masks);
   }
 
+  /** Returns this cause as one that its scenario shows only if it starts on an earlier build. */
+  public Cause withEarlierBuild() {
+    return new Cause(
+        signature + Signatures.EARLIER_BUILD_SUFFIX,
+        title + Signatures.EARLIER_BUILD_SUFFIX,
+        summary,
+        repair,
+        masks,
+        stacks);
+  }
+
   public boolean isMissingSync() {
     return signature.startsWith(MISSING_SYNC_PREFIX);
   }

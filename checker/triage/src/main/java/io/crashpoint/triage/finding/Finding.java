@@ -4,6 +4,7 @@ import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.ScenarioWriter;
 import io.crashpoint.scenario.step.Scenario;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -35,16 +36,15 @@ public record Finding(
     return new Finding(group, cause, otherSeed, scenario, violation, traceDigest, faultCount);
   }
 
-  /** Returns the content of the finding's self-contained file. */
-  public String formatFile(String target, String buildId) {
-    SortedMap<String, String> fields = new TreeMap<>();
+  /** Returns the content of the finding's self-contained file, whose header has {@code origin}. */
+  public String formatFile(String target, Map<String, String> origin) {
+    SortedMap<String, String> fields = new TreeMap<>(origin);
     fields.put("id", group.id());
     fields.put("signature", cause.signature());
     fields.put("title", cause.title());
     fields.put("rule", violation.rule().getId());
     fields.put("message", violation.message());
     fields.put("seed", seed);
-    fields.put("build", buildId);
     fields.put("trace_digest", HexFormat.of().toHexDigits(traceDigest));
     return ScenarioWriter.formatScenario(target, scenario, fields);
   }

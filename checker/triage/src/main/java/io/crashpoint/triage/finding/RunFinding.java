@@ -8,6 +8,7 @@ import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Scenario;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -34,19 +35,12 @@ public record RunFinding(
   }
 
   /** Returns a finding file with the unshrunk scenario of {@link #seed}. */
-  public String formatFile(ScenarioFactory factory, String target, String buildId) {
-    Map<String, String> fields =
-        Map.of(
-            "id",
-            id,
-            "signature",
-            signature,
-            "rule",
-            violation.rule().getId(),
-            "message",
-            violation.message(),
-            "build",
-            buildId);
-    return ScenarioWriter.formatScenario(target, createScenario(factory), new TreeMap<>(fields));
+  public String formatFile(ScenarioFactory factory, String target, Map<String, String> origin) {
+    SortedMap<String, String> fields = new TreeMap<>(origin);
+    fields.put("id", id);
+    fields.put("signature", signature);
+    fields.put("rule", violation.rule().getId());
+    fields.put("message", violation.message());
+    return ScenarioWriter.formatScenario(target, createScenario(factory), fields);
   }
 }

@@ -1,0 +1,185 @@
+package io.crashpoint.campaign.finding;
+
+import io.crashpoint.campaign.library.Build;
+import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.WatchedTask;
+import io.crashpoint.model.Verdict;
+import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.Signatures;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.fault.CrashPoint;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.finding.Cause;
+import io.crashpoint.triage.finding.FindingId;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a run on one build says about a finding of another build. A refactoring changes the
+ * names in a signature, so another id alone never means another bug. See
+ * journal/matching-findings.md.
+ */
+public final class FindingMatcher {
+  /** What a run says about the finding. Of a run's causes, the first constant that applies wins. */
+  public enum Match {
+    /** The run shows the finding's bug, possibly with another signature. */
+    SAME,
+    /** The run is undecided, or its violation may be the finding's bug. It is never a pass. */
+    UNKNOWN,
+    /** The run ends at another bug. */
+    UNRELATED,
+    /** The run breaks no rule, but has missed a fault or a step. */
+    INCOMPLETE,
+    PASSED
+  }
+
+  private final Build build;
+  private final Map<String, String> header;
+  private final ParsedSignature expected;
+  private final Set<String> otherIds;
+  private final Scenario scenario;
+  private @Nullable Set<String> fileRoles;
+
+  /**
+   * Matches the runs of {@code build} with the finding of the file {@code finding}.
+   *
+   * @param otherIds the findings that are known to differ from it
+   */
+  public FindingMatcher(Build build, CampaignConfig finding, Set<String> otherIds) {
+    this.build = build;
+    this.otherIds = otherIds;
+    header = finding.finding();
+    expected = ParsedSignature.parseSignature(header.getOrDefault("signature", ""));
+    scenario = build.createScenario(finding);
+  }
+
+  /** {@code causes} are those of the violation of {@code outcome}; none without a violation. */
+  public Match matchRun(RunOutcome outcome, List<Cause> causes) {
+    Violation violation = outcome.violation();
+    if (violation == null) {
+      if (outcome.verdict() == Verdict.PASS) {
+        return Match.PASSED;
+      }
+      return outcome.statistics().isScenarioIncomplete() ? Match.INCOMPLETE : Match.UNKNOWN;
+    }
+    // A renamed method changes the signature, but not the trace.
+    return RunResult.formatDigest(outcome.traceDigest()).equals(header.get("trace_digest"))
+            && hasRule(violation)
+        ? Match.SAME
+        : Collections.min(causes.stream().map(cause -> matchCause(violation, cause)).toList());
+  }
+
+  /** Returns a phrase such as "cannot-restart by a write of log/N.log". */
+  String describeFinding() {
+    return header.get("rule")
+        + (expected.causalCall().isEmpty() ? "" : " by a " + expected.formatCausalCall());
+  }
+
+  /** Returns false for a hand-written file or one of an early release. Its rule is compared. */
+  boolean hasSignature() {
+    return header.containsKey("signature")
+        && (!header.containsKey("id") || FindingId.isSignatureId(header.get("id")));
+  }
+
+  Match matchCause(Violation violation, Cause cause) {
+    if (cause.id().equals(header.get("id"))) {
+      return Match.SAME;
+    }
+    if (otherIds.contains(cause.id())) {
+      return Match.UNRELATED;
+    }
+    ParsedSignature actual = ParsedSignature.parseSignature(cause.signature());
+    // One missing sync breaks different rules, so its signature names none.
+    if (!hasRule(violation) && !actual.template().equals(expected.template())) {
+      return Match.UNRELATED;
+    }
+    if (!expected.causalCall().isEmpty() && hasFileRole(expected.fileRoles().get(0))) {
+      return actual.formatCausalCall().equals(expected.formatCausalCall())
+          ? Match.SAME
+          : Match.UNRELATED;
+    }
+    if (hasSignature()) {
+      return matchNames(actual, cause);
+    }
+    return ParsedSignature.findExceptionName(violation.message())
+            .equals(ParsedSignature.findExceptionName(header.getOrDefault("message", "")))
+        ? Match.SAME
+        : Match.UNKNOWN;
+  }
+
+  /** A name that differs is evidence of another bug only if this build still has the old one. */
+  private Match matchNames(ParsedSignature actual, Cause cause) {
+    List<String> otherRoles = listAbsentNames(expected.fileRoles(), actual.fileRoles());
+    List<String> otherMethods = listAbsentNames(expected.methods(), actual.methods());
+    boolean isMethodRetained =
+        otherMethods.stream().anyMatch(method -> hasMethod(method) && !isCaller(method, cause));
+    if (!actual.template().equals(expected.template())) {
+      boolean isRenamed =
+          otherMethods.stream().anyMatch(method -> !hasMethod(method))
+              || otherRoles.stream().anyMatch(role -> !hasFileRole(role));
+      // A reworded message leaves the methods.
+      boolean isReworded =
+          !expected.exceptions().isEmpty()
+              && !expected.methods().isEmpty()
+              && otherMethods.isEmpty();
+      return isRenamed || isReworded ? Match.UNKNOWN : Match.UNRELATED;
+    }
+    boolean hasOtherException = !actual.exceptions().equals(expected.exceptions());
+    if (otherRoles.stream().anyMatch(this::hasFileRole)
+        || (isMethodRetained && hasOtherException)) {
+      return Match.UNRELATED;
+    }
+    // Code may have moved out of a method that remains, and a fix may have removed a method.
+    return isMethodRetained || (hasOtherException && !otherMethods.isEmpty())
+        ? Match.UNKNOWN
+        : Match.SAME;
+  }
+
+  private static List<String> listAbsentNames(List<String> names, List<String> otherNames) {
+    return names.stream().filter(name -> !otherNames.contains(name)).toList();
+  }
+
+  private boolean hasRule(Violation violation) {
+    return violation.rule().getId().equals(header.get("rule"));
+  }
+
+  private boolean hasMethod(String method) {
+    return build.target().getLibraryCode().hasMethod(method.replaceFirst("\\$[^.]*\\.", "."));
+  }
+
+  /** An extracted method is called by the one that had its code. */
+  private static boolean isCaller(String method, Cause cause) {
+    return cause.stacks().stream()
+        .flatMap(stack -> stack.frames().stream())
+        .anyMatch(frame -> frame.formatMethod().equals(method));
+  }
+
+  /** Returns whether the finding's scenario uses a file with {@code role} on this build. */
+  private boolean hasFileRole(String role) {
+    if (fileRoles == null) {
+      fileRoles = WatchedTask.callWatched("a run of a finding's scenario", this::collectFileRoles);
+    }
+    return fileRoles.contains(role);
+  }
+
+  private Set<String> collectFileRoles() {
+    Set<String> roles = new HashSet<>();
+    Simulation.runScenario(
+        build.target(),
+        scenario,
+        new RunListener() {
+          @Override
+          public void onCrashPoint(CrashPoint point) {
+            roles.add(Signatures.normalizeRole(point.address().role()));
+          }
+        });
+    return roles;
+  }
+}

@@ -1,0 +1,98 @@
+package io.crashpoint.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A run that cannot show a finding's bug is no evidence that the build lacks it. */
+@Tag("long")
+class MissingEvidenceIT {
+  private static final String BUG = "ack-before-log-sync";
+  private static final String CAMPAIGN =
+      "runs: 20\nsteps: [{write: 3}, {crash: B}, {restart: B}, {elect: B}]\n";
+
+  @TempDir Path directory;
+
+  /** The stall is undecided, because the library lacks the settings for a check under load. */
+  @Test
+  void anUndecidedRerunOfAnyRuleFailsTheNight() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "first/summary.json",
+        "{\"version\": 1, \"target\": \"raft\", \"findings\": [{\"id\": \"old\"}]}");
+    launcher.writeFile(
+        "first/findings/old.yaml",
+        Launcher.CURRENT_VERSION
+            + """
+            finding: {id: old, rule: cannot-restart}
+            scenario_seed: 1
+            network: {bandwidth: 30KB}
+            snapshot: {bytes: 300KB}
+            library: {catch_up_election_timeouts: 10}
+            steps: [{elect: A}, {write: 5}, {snapshot: all}, {settle_under_load: [A, B, D]}]
+            """);
+    launcher.writeFile("idle.yaml", "runs: 1\nsteps: [{write: 1}]\nstrategy: random\n");
+
+    assertThat(
+            launcher
+                .runCommand("check", "idle.yaml", "--baseline", "first")
+                .assertStatus(3)
+                .output())
+        .contains("rerun of old");
+  }
+
+  @Test
+  void theBugOfAnEarlierBuildDoesNotExcuseItsReturn() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path release = Launcher.buildMutant(BUG);
+    launcher.writeFile("gate.yaml", CAMPAIGN + "cluster: {upgrade_from: [0, 1]}");
+
+    launcher
+        .runCommand(
+            "check",
+            "gate.yaml",
+            "--library",
+            release,
+            "--against",
+            "raft",
+            "--upgrade-from",
+            release)
+        .assertStatus(1);
+
+    launcher
+        .runCommand("check", "gate.yaml", "--upgrade-from", release, "--output", "night")
+        .assertStatus(1);
+    assertThat(launcher.readSummary("night").get("findings").findValuesAsText("signature"))
+        .isNotEmpty()
+        .allMatch(signature -> signature.endsWith(", with an earlier build"));
+  }
+
+  @Test
+  void aPassWithoutTheRecordedPropertiesIsNoFix() throws IOException {
+    Launcher withProperty =
+        new Launcher(
+            directory, Map.of("JAVA_OPTS", "-Xmx1g -XX:TieredStopAtLevel=1 -Dreplica.mode=fast"));
+    withProperty.writeFile("campaign.yaml", CAMPAIGN);
+    withProperty
+        .runCommand(
+            "check",
+            "campaign.yaml",
+            "--library",
+            Launcher.buildMutant(BUG),
+            "--fail-fast",
+            "--output",
+            "out")
+        .assertStatus(1);
+    String file =
+        "out/findings/" + withProperty.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+
+    withProperty.runCommand("replay", file).assertStatus(0);
+    assertThat(new Launcher(directory).runCommand("replay", file).assertStatus(3).output())
+        .contains("[replica.mode]");
+  }
+}
