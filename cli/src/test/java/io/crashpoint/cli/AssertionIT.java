@@ -2,11 +2,15 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.cli.WorkloadExample.Edit;
+import io.crashpoint.model.Rule;
+import io.crashpoint.simulator.RunOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A failed assert statement is a finding, whatever the target does with its error. */
@@ -39,6 +43,24 @@ class AssertionIT {
         }
         """;
     replayScenario("raft", members, "").assertStatus(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "stock/StockClient.java | heldCount = count; | a client",
+        "stock/Stock.java | public void checkInvariants() { | the state"
+      })
+  void reportsAssertionOfWorkloadAsBrokenInvariant(String sourcePath, String code, String subject)
+      throws IOException {
+    Edit edit = new Edit(code, code + " assert hashCode() != hashCode() : \"unequal\";");
+
+    RunOutcome outcome =
+        new WorkloadExample("service-workload", sourcePath)
+            .runScript(directory, "raft", WorkloadExample.formatScript("{write: 20}"), edit);
+
+    WorkloadExample.assertViolation(outcome, Rule.WORKLOAD_INVARIANT, "an invariant of " + subject);
   }
 
   @Test

@@ -2,10 +2,12 @@ package io.crashpoint.junit;
 
 import io.crashpoint.campaign.library.ClassPaths;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.management.EnvironmentCalls;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.workload.Workload;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
@@ -14,7 +16,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -27,33 +31,97 @@ final class ClassPathBundle implements AutoCloseable {
   ClassPathBundle(CrashpointTarget annotation, Class<?> testClass) {
     List<Path> library =
         Arrays.stream(annotation.library()).map(ClassPaths::locateClass).distinct().toList();
-    Path adapter = ClassPaths.locateClass(annotation.adapter());
     // A module may declare its workload only in module-info.class.
     List<? extends Class<?>> workloads =
         ServiceLoader.load(Workload.class, testClass.getClassLoader()).stream()
             .map(ServiceLoader.Provider::type)
             .toList();
-    List<Path> dependencies =
+    List<Path> otherEntries =
         Stream.concat(
                 ClassPaths.listEntries(testClass).stream(),
-                Stream.concat(Stream.of(testClass), workloads.stream())
-                    .map(ClassPaths::locateClass))
-            .filter(path -> !library.contains(path) && !path.equals(adapter))
+                Stream.of(ClassPaths.locateClass(testClass)))
+            .filter(path -> !library.contains(path))
             .distinct()
             .toList();
+    Path adapter = ClassPaths.locateClass(annotation.adapter());
+    // The first interception.properties counts, so the adapter's resources precede its bases.
+    List<Path> adapterEntries =
+        Stream.of(
+                Stream.of(adapter),
+                otherEntries.stream().filter(ClassPathBundle::isResourceDirectory),
+                listBaseAdapters(annotation.adapter(), testClass).map(ClassPaths::locateClass),
+                workloads.stream()
+                    .flatMap(ClassPathBundle::listHierarchy)
+                    .map(ClassPaths::locateClass))
+            .flatMap(entries -> entries)
+            .filter(path -> path.equals(adapter) || !library.contains(path))
+            .distinct()
+            .toList();
+    List<Path> dependencies =
+        otherEntries.stream().filter(path -> !adapterEntries.contains(path)).toList();
     Path services =
         writeJar(
             output -> {
               writeServiceEntry(output, Target.class, List.of(annotation.adapter()));
               writeServiceEntry(output, Workload.class, workloads);
             });
+    List<Path> adapterJars = new ArrayList<>(List.of(services));
+    adapterJars.addAll(packJars(adapterEntries));
+    for (Path entry : dependencies) {
+      // A directory belongs to the project, so its variables count even beside other classes.
+      Path file = entry.resolve(EnvironmentCalls.RESOURCE_NAME);
+      if (Files.isRegularFile(file)) {
+        adapterJars.add(writeJar(output -> copyEntry(output, entry, file)));
+      }
+    }
     bundle =
         new TargetBundle(
-                annotation.adapter().getName(),
-                List.of(services, packJar(adapter)),
-                List.of(),
-                packJars(dependencies))
+                annotation.adapter().getName(), adapterJars, List.of(), packJars(dependencies))
             .withLibraryJars(packJars(library));
+  }
+
+  /**
+   * Returns whether {@code entry} holds Crashpoint's resources and no class, as in a Gradle build.
+   */
+  private static boolean isResourceDirectory(Path entry) {
+    if (!Files.isDirectory(entry.resolve("META-INF/crashpoint"))) {
+      return false;
+    }
+    try (Stream<Path> files = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
+      return files.noneMatch(file -> file.toString().endsWith(".class"));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  /** Returns the superclasses of {@code adapter}, and each declared target that it refers to. */
+  private static Stream<Class<?>> listBaseAdapters(Class<?> adapter, Class<?> testClass) {
+    String classFiles =
+        listHierarchy(adapter).map(ClassPathBundle::readClassFile).collect(Collectors.joining());
+    Stream<Class<?>> delegates =
+        ServiceLoader.load(Target.class, testClass.getClassLoader()).stream()
+            .<Class<?>>map(ServiceLoader.Provider::type)
+            .filter(type -> classFiles.contains(type.getName().replace('.', '/')));
+    return Stream.concat(Stream.of(adapter), delegates).flatMap(ClassPathBundle::listHierarchy);
+  }
+
+  /** Returns {@code type} and its superclasses, except those of the JDK and the adapter API. */
+  private static Stream<Class<?>> listHierarchy(Class<?> type) {
+    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        .takeWhile(
+            current ->
+                !current.getName().startsWith("java.")
+                    && !ClassPaths.locateClass(current)
+                        .equals(ClassPaths.locateClass(Target.class)));
+  }
+
+  private static String readClassFile(Class<?> type) {
+    try (InputStream input =
+        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
+      return new String(Objects.requireNonNull(input).readAllBytes(), StandardCharsets.ISO_8859_1);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   TargetBundle getBundle() {
@@ -72,12 +140,17 @@ final class ClassPathBundle implements AutoCloseable {
         output -> {
           try (Stream<Path> files = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
-              output.putNextEntry(
-                  new ZipEntry(entry.relativize(file).toString().replace(File.separatorChar, '/')));
-              Files.copy(file, output);
+              copyEntry(output, entry, file);
             }
           }
         });
+  }
+
+  private static void copyEntry(ZipOutputStream output, Path directory, Path file)
+      throws IOException {
+    output.putNextEntry(
+        new ZipEntry(directory.relativize(file).toString().replace(File.separatorChar, '/')));
+    Files.copy(file, output);
   }
 
   private static void writeServiceEntry(

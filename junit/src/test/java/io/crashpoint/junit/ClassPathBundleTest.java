@@ -11,7 +11,10 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +35,35 @@ class ClassPathBundleTest {
           .isNotNull()
           .extracting(workload -> workload.getClass().getName())
           .isEqualTo(className);
+    }
+  }
+
+  @Test
+  void treatsWorkloadsResourcesAndVariedAdaptersLikeTheAdapter() throws Exception {
+    String className = "com.example.bank.BankWorkload";
+    Path resources = directory.resolve("resources");
+    Files.writeString(
+        Files.createDirectories(resources.resolve("META-INF/crashpoint"))
+            .resolve("environment.properties"),
+        "MODE=fast");
+    try (URLClassLoader loader = compileExample("workload", className, resources);
+        ClassPathBundle classPath =
+            new ClassPathBundle(
+                GateTest.class.getAnnotation(CrashpointTarget.class),
+                loader.loadClass(className))) {
+      List<String> entryNames = new ArrayList<>();
+      for (Path jar : classPath.getBundle().adapterJars()) {
+        try (ZipFile file = new ZipFile(jar.toFile())) {
+          file.stream().forEach(entry -> entryNames.add(entry.getName()));
+        }
+      }
+
+      assertThat(entryNames)
+          .contains(
+              "com/example/bank/BankWorkload.class",
+              "META-INF/crashpoint/environment.properties",
+              "io/crashpoint/targets/raft/RaftTarget.class")
+          .doesNotContain("io/crashpoint/target/ForwardingTarget.class");
     }
   }
 
@@ -57,7 +89,8 @@ class ClassPathBundleTest {
     }
   }
 
-  private URLClassLoader compileExample(String name, String className) throws IOException {
+  private URLClassLoader compileExample(String name, String className, Path... otherEntries)
+      throws IOException {
     Path classes = Files.createDirectory(directory.resolve("classes"));
     try (Stream<Path> sources = Files.walk(Path.of("../examples", name, "src/com"))) {
       Stream<String> options =
@@ -73,6 +106,10 @@ class ClassPathBundleTest {
             .resolve(Workload.class.getName()),
         className);
     URL link = Files.createSymbolicLink(directory.resolve("link"), classes).toUri().toURL();
-    return new URLClassLoader(new URL[] {link});
+    List<URL> urls = new ArrayList<>(List.of(link));
+    for (Path entry : otherEntries) {
+      urls.add(entry.toUri().toURL());
+    }
+    return new URLClassLoader(urls.toArray(URL[]::new));
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.target.Target;
+import io.crashpoint.target.workload.Workload;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -160,6 +161,29 @@ class TargetBundleTest {
       assertThatThrownBy(() -> TargetBundle.locate(home, path, List.of()))
           .hasMessageContaining("unknown target '" + path + "'");
     }
+  }
+
+  @Test
+  void addsThePolicyOfAWorkloadToThatOfTheAdapter() throws IOException {
+    try (BundleClasses classes =
+        new BundleClasses(addWorkloadPolicy("unmodifiedClasses = org.example."))) {
+      assertThat(classes.getPolicy().unmodifiedClasses())
+          .containsExactly(FixtureBundle.PACKAGE + ".ExemptedLibrary", "org.example.");
+    }
+    assertThatThrownBy(() -> new BundleClasses(addWorkloadPolicy("threads = simulated")))
+        .hasMessageContainingAll("threads=simulated", "threads=NONE");
+  }
+
+  private TargetBundle addWorkloadPolicy(String policy) throws IOException {
+    FixtureBundle.writeJar(
+        bundle.adapterJars().get(0).resolveSibling("account.jar"),
+        Map.of(
+            "META-INF/services/" + Workload.class.getName(),
+            new byte[0],
+            InterceptionPolicy.RESOURCE_NAME,
+            policy.getBytes(StandardCharsets.UTF_8)),
+        0);
+    return TargetBundle.locate(home, "fixture", List.of());
   }
 
   @Test

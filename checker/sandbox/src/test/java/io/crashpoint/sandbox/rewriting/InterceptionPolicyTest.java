@@ -3,9 +3,9 @@ package io.crashpoint.sandbox.rewriting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class InterceptionPolicyTest {
@@ -28,7 +28,6 @@ class InterceptionPolicyTest {
   }
 
   private static InterceptionPolicy parsePolicy(String text) throws IOException {
-    return InterceptionPolicy.readPolicy(
-        new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)));
+    return InterceptionPolicy.readPolicy(List.of(text.getBytes(StandardCharsets.UTF_8)));
   }
 }
