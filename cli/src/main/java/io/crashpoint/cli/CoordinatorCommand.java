@@ -8,6 +8,7 @@ import io.crashpoint.fleet.replica.ReplicaConfig;
 import io.crashpoint.launcher.ProcessSupervisor;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.LedgerException;
+import io.crashpoint.ledger.database.SqliteFiles;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CheckerId;
 import java.io.IOException;
@@ -89,7 +90,9 @@ final class CoordinatorCommand implements Callable<Integer> {
                 + ", which `crashpoint fleet init` writes");
       }
       CoordinatorSettings settings = readSettings(7420);
-      try (Ledger ledger = openLedger(chooseDatabaseUrl())) {
+      String url = chooseDatabaseUrl();
+      SqliteFiles.warnOfMissingLog(url);
+      try (Ledger ledger = openLedger(url)) {
         // An exit inside a SQLite transaction would leave a file that is invalid without its
         // journal.
         Runtime.getRuntime().addShutdownHook(new Thread(ledger::close));

@@ -2,6 +2,8 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.CampaignRequest;
 import io.crashpoint.campaign.InputReader;
@@ -185,7 +187,8 @@ class CampaignTasksIT {
   @Test
   void aTaskWithTwoDigestsIsAnError() throws Exception {
     ShuffledHost host = createHost();
-    host.outcomeMapper = outcome -> List.of(outcome, new TaskOutcome.Conflict(outcome.task()));
+    host.outcomeMapper =
+        outcome -> List.of(outcome, new TaskOutcome.Conflict(outcome.task(), outcome.summary()));
 
     FleetCampaign.Result result =
         runCampaign(host, ConfigReader.parse("test", SHORT_RUNS + "runs: 1"));
@@ -326,5 +329,47 @@ class CampaignTasksIT {
             Launcher.buildMutant("ack-before-log-sync"));
 
     assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+  }
+
+  @Test
+  void reportsCpuTimeOfExecutors() throws Exception {
+    runCampaign(createHost(), ConfigReader.parse("test", SHORT_RUNS + "runs: 1"));
+
+    JsonNode summary =
+        new ObjectMapper().readTree(directory.resolve("fleet/summary.json").toFile());
+    assertThat(summary.get("cpu_seconds").asDouble()).isEqualTo(7);
+    assertThat(summary.get("search_cpu_seconds").asDouble()).isEqualTo(5);
+  }
+
+  @Test
+  void reportsFindingsOfSecondExecutionThatDiffers() throws Exception {
+    CampaignConfig config = ConfigReader.parse("test", BaselineChainIT.LOG_CRASH);
+    ShuffledHost passingHost = createHost();
+    List<byte[]> passingSummaries = new ArrayList<>();
+    passingHost.outcomeMapper =
+        outcome -> {
+          if (outcome.task().id() == 0) {
+            passingSummaries.add(outcome.summary());
+          }
+          return List.of(outcome);
+        };
+    runCampaign(passingHost, config);
+    ShuffledHost host = createHost();
+    host.outcomeMapper =
+        outcome ->
+            outcome.task().id() == 0
+                ? List.of(
+                    new TaskOutcome.Completed(outcome.task(), passingSummaries.get(0)),
+                    new TaskOutcome.Conflict(outcome.task(), outcome.summary()))
+                : List.of(outcome);
+
+    FleetCampaign.Result result =
+        runCampaign(host, config, Launcher.buildMutant("ack-before-log-sync"));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.VIOLATION);
+    assertThat(directory.resolve("fleet/summary.json"))
+        .content()
+        .contains("2 repetitions differed");
+    assertThat(new Launcher(directory).readSummary("fleet").get("findings")).isNotEmpty();
   }
 }

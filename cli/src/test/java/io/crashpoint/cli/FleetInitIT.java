@@ -2,6 +2,7 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.ledger.Ledger;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,5 +39,18 @@ final class FleetInitIT {
     }
     assertThat(Files.readString(directory.resolve("setup/worker/tls.crt")))
         .isNotEqualTo(certificate);
+  }
+
+  @Test
+  void choosesFormatOfSourceByContent() throws Exception {
+    Launcher launcher = new Launcher(directory);
+    Ledger.openUrl(Ledger.createSqliteUrl(directory)).close();
+    Path ledgerFile = Files.move(directory.resolve("ledger.db"), directory.resolve("a b.bak"));
+    Files.writeString(directory.resolve("url.txt"), "jdbc:sqlite:" + ledgerFile.toUri() + "\n");
+    for (String source : new String[] {"a b.bak", "url.txt"}) {
+      launcher
+          .runCommand("fleet", "init", "--data", source + ".setup", "--from", source, "a,b,c")
+          .assertStatus(0);
+    }
   }
 }

@@ -59,12 +59,12 @@ final class ReplicatedFleetIT {
     String campaignId = fleet.readCampaignId("check");
     fleet
         .getLauncher()
-        .runCommand("fleet", "backup", "backup.zip", "--coordinator", fleet.getUrls())
+        .runCommand("fleet", "backup", "backup.db", "--coordinator", fleet.getUrls())
         .assertStatus(0);
     supervisor.destroy();
     supervisor.waitFor();
     Files.move(directory.resolve("fleet"), directory.resolve("earlier"));
-    fleet.startFleet("replicated", 3, 0, "--from", "backup.zip");
+    fleet.startFleet("replicated", 3, 0, "--from", "backup.db");
     fleet
         .getLauncher()
         .runCommand(

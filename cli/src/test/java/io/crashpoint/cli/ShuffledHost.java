@@ -90,7 +90,14 @@ final class ShuffledHost implements CampaignHost, TaskContext {
         merged =
             runner.mergeOutcomes(
                 new MergeInput(
-                    merged.state(), outcomes, ended, open.isEmpty() && !hasSeries, 0, 0));
+                    merged.state(),
+                    outcomes,
+                    ended,
+                    open.isEmpty() && !hasSeries,
+                    0,
+                    0,
+                    7_000,
+                    5_000));
         merging = false;
         listener.accept(merged.progress());
       }

@@ -82,7 +82,7 @@ public final class ArtifactTable {
     List<Upload> sorted = group.stream().sorted(Comparator.comparing(Upload::hash)).toList();
     database.runTransaction(
         transaction -> {
-          long timeMillis = transaction.getTimeMillis();
+          long timeMillis = RetentionClock.readMillis(transaction);
           transaction.executeBatch(
               "INSERT INTO artifact VALUES (?, ?, ?) ON CONFLICT (hash) DO UPDATE SET uploaded_at = excluded.uploaded_at",
               sorted.stream()
@@ -101,8 +101,7 @@ public final class ArtifactTable {
     return database.runTransaction(
         transaction ->
             transaction.executeUpdate(
-                    "UPDATE artifact SET uploaded_at = ? WHERE hash = ?",
-                    transaction.getTimeMillis(),
+                    "UPDATE artifact SET uploaded_at = " + RetentionClock.NOW + " WHERE hash = ?",
                     hash)
                 > 0);
   }

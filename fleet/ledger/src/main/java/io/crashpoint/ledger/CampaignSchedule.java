@@ -80,6 +80,15 @@ final class CampaignSchedule {
   /** Whether the search has ended, and no merge has been told. */
   boolean mergeDue;
 
+  /** The CPU time of all recorded attempts. */
+  long cpuMillis;
+
+  /** The part of {@link #cpuMillis} for the tasks of the search. */
+  long searchCpuMillis;
+
+  /** Whether {@link WorkerFailures} has counted an attempt. */
+  boolean hasFailedAttempt;
+
   long retriedTaskCount;
   ProgressHistory history = new ProgressHistory();
 

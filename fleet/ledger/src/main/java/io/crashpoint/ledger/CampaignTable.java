@@ -49,13 +49,13 @@ public final class CampaignTable {
 
   /**
    * Returns the id of the team's campaign with the same key and {@code checkerId} that no client
-   * has reported yet; without one, stores {@code submission} as the campaign {@code id}.
+   * has reported yet, and gives it the priority of {@code submission}. Without one, stores {@code
+   * submission} as the campaign {@code id}.
    */
   public String submitCampaign(
       String id, String checkerId, String teamName, Submission submission) {
     TaskKey.checkCampaignId(id);
     Completion.checkMerge(submission.plan());
-    Duration timeLimit = submission.timeLimit();
     Map<String, String> labels = new LinkedHashMap<>(submission.labels());
     if (!teamName.equals(Team.OPERATOR.name())) {
       labels.put("team", teamName);
@@ -76,17 +76,10 @@ public final class CampaignTable {
                   teamName,
                   id);
           if (existing.isPresent()) {
-            // The update makes the commit wait until a standby has the campaign.
-            transaction.executeUpdate(
-                "UPDATE campaign SET priority = priority WHERE id = ?", existing.get());
+            attachSubmission(transaction, existing.get(), teamName, submission);
             return existing.get();
           }
-          int maxPriority = TeamTable.readTeam(transaction, teamName).maxPriority();
-          if (submission.priority() > maxPriority) {
-            throw new IllegalArgumentException(
-                "--priority %s exceeds %s, the highest priority of the team %s"
-                    .formatted(submission.priority(), maxPriority, teamName));
-          }
+          checkPriority(transaction, teamName, submission.priority());
           transaction.executeUpdate(
               """
           INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties, team_name)
@@ -97,7 +90,7 @@ public final class CampaignTable {
               submission.key(),
               checkerId,
               submission.priority(),
-              timeLimit == null ? 0 : Math.max(1, timeLimit.toMillis()),
+              getTimeLimitMillis(submission),
               submission.heapBytesPerTask(),
               Codec.encodeValue(new StringMap(labels)),
               Codec.encodeValue(new CampaignSchedule()),
@@ -125,14 +118,58 @@ public final class CampaignTable {
         });
   }
 
+  private static long getTimeLimitMillis(Submission submission) {
+    Duration timeLimit = submission.timeLimit();
+    return timeLimit == null ? 0 : Math.max(1, timeLimit.toMillis());
+  }
+
+  /** Applies each option of {@code submission} to the campaign {@code id}, or refuses it. */
+  private static void attachSubmission(
+      Transaction transaction, String id, String teamName, Submission submission)
+      throws SQLException {
+    record Options(int priority, long timeLimitMillis, byte[] systemProperties) {}
+    Options stored =
+        transaction
+            .queryFirst(
+                "SELECT priority, time_limit_millis, system_properties FROM campaign WHERE id = ?",
+                row -> new Options(row.getInt(1), row.getLong(2), row.getBytes(3)),
+                id)
+            .orElseThrow();
+    if (stored.timeLimitMillis() != getTimeLimitMillis(submission)
+        || !Codec.decodeValue(stored.systemProperties(), StringMap.class)
+            .values()
+            .equals(submission.systemProperties())) {
+      throw new IllegalArgumentException(
+          "campaign "
+              + id
+              + " has the same key, but another time limit or other system properties; cancel it first");
+    }
+    if (stored.priority() != submission.priority()) {
+      checkPriority(transaction, teamName, submission.priority());
+    }
+    // Also without a change, the update makes the commit wait until a standby has the campaign.
+    transaction.executeUpdate(
+        "UPDATE campaign SET priority = ? WHERE id = ?", submission.priority(), id);
+  }
+
+  private static void checkPriority(Transaction transaction, String teamName, int priority)
+      throws SQLException {
+    int maxPriority = TeamTable.readTeam(transaction, teamName).maxPriority();
+    if (priority > maxPriority) {
+      throw new IllegalArgumentException(
+          "--priority %s exceeds %s, the highest priority of the team %s"
+              .formatted(priority, maxPriority, teamName));
+    }
+  }
+
   /**
    * Returns the campaigns that were submitted after {@code previous}, oldest first, but at most a
-   * page of them.
+   * page of them. Each has the form of {@link #findSummary}.
    */
   public List<CampaignStatus> listCampaigns(CampaignStatus.Position previous) {
     return database.runTransaction(
         transaction ->
-            StatusQueries.selectCampaigns(
+            StatusQueries.selectSummaries(
                 transaction,
                 "WHERE (created_at, id) > (?, ?) ORDER BY created_at, id LIMIT " + PAGE_SIZE,
                 previous.createdAtMillis(),
@@ -166,6 +203,13 @@ public final class CampaignTable {
 
   public Optional<CampaignStatus> findCampaign(String id) {
     return database.runTransaction(transaction -> StatusQueries.findCampaign(transaction, id));
+  }
+
+  /** Like {@link #findCampaign}, without the findings, files, comparisons and failed checks. */
+  public Optional<CampaignStatus> findSummary(String id) {
+    return database.runTransaction(
+        transaction ->
+            StatusQueries.selectSummaries(transaction, "WHERE id = ?", id).stream().findFirst());
   }
 
   /**
@@ -208,7 +252,7 @@ public final class CampaignTable {
         transaction -> {
           transaction.executeUpdate(
               "UPDATE campaign SET reported_at = CASE state WHEN 'RUNNING' THEN %s ELSE reported_at END WHERE id = ?"
-                  .formatted(transaction.getTimeMillis()),
+                  .formatted(RetentionClock.NOW),
               id);
           stopCampaign(transaction, id, CampaignState.CANCELLED, "it was cancelled");
           return id;
@@ -225,6 +269,7 @@ public final class CampaignTable {
         id);
     transaction.deferUpdate("DELETE FROM open_task WHERE campaign_id = ?", id);
     transaction.deferUpdate("DELETE FROM waiting_outcome WHERE campaign_id = ?", id);
+    transaction.deferUpdate("DELETE FROM worker_failure WHERE campaign_id = ?", id);
   }
 
   /**
@@ -240,13 +285,13 @@ public final class CampaignTable {
                   (SELECT %s FROM merge_result WHERE campaign_id = campaign.id AND length(outcome) > 0))
                 WHERE id = ? AND state <> 'RUNNING'
                 """
-                    .formatted(transaction.getTimeMillis()),
+                    .formatted(RetentionClock.NOW),
                 id));
   }
 
   /**
-   * Deletes the campaigns that were reported at least {@code retention} ago, and the artifacts that
-   * no campaign uses.
+   * Deletes the campaigns that were reported at least {@code retention} ago on the {@link
+   * RetentionClock}, and the artifacts that no campaign uses.
    */
   public void pruneCampaigns(Duration retention) {
     database
@@ -255,10 +300,10 @@ public final class CampaignTable {
                 transaction.queryRows(
                     "SELECT id FROM campaign WHERE reported_at <= ? ORDER BY id",
                     row -> row.getString(1),
-                    transaction.getTimeMillis() - retention.toMillis()))
+                    Math.max(0, RetentionClock.readMillis(transaction) - retention.toMillis())))
         .forEach(this::deleteCampaign);
     long maxUploadMillis =
-        database.runTransaction(Transaction::getTimeMillis) - UPLOAD_RETENTION_MILLIS;
+        database.runTransaction(RetentionClock::readMillis) - UPLOAD_RETENTION_MILLIS;
     // The outer condition is evaluated again for an artifact that a client uploads meanwhile.
     repeatDeletion(
         "DELETE FROM artifact WHERE uploaded_at < ? AND hash IN (SELECT hash FROM artifact WHERE uploaded_at < ? AND NOT EXISTS (SELECT 1 FROM campaign_artifact WHERE hash = artifact.hash) ORDER BY uploaded_at, hash LIMIT ?)",

@@ -16,6 +16,8 @@ public record Ledger(
     HistoryTable histories,
     TeamTable teams)
     implements AutoCloseable {
+  static final String SQLITE_FILE_NAME = "ledger.db";
+
   /**
    * Opens and migrates the database at {@code url}.
    *
@@ -46,12 +48,30 @@ public record Ledger(
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */
   public static String createSqliteUrl(Path directory) {
-    return "jdbc:sqlite:" + directory.resolve("ledger.db").toUri();
+    return "jdbc:sqlite:" + directory.resolve(SQLITE_FILE_NAME).toUri();
   }
 
   /** Creates or migrates the tables of a database that was replaced since it was opened. */
   public void migrateSchema() {
     Schema.migrateDatabase(database);
+  }
+
+  /**
+   * Migrates a restored ledger. If it {@code mayBeStale}, revokes every team's token, since any of
+   * them may have been revoked later.
+   */
+  public void prepareRestoredLedger(boolean mayBeStale) {
+    if (!database.runTransaction(Schema::existsInSqlite)) {
+      return;
+    }
+    migrateSchema();
+    int revokedCount = mayBeStale ? teams.revokeAllTokens() : 0;
+    if (revokedCount > 0) {
+      System.err.println(
+          "note: revoked the teams' tokens ("
+              + revokedCount
+              + "), since --from may lack their revocation; replace them with `crashpoint fleet token create`");
+    }
   }
 
   @Override

@@ -1,11 +1,18 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.SqliteFiles;
+import io.crashpoint.ledger.database.Transaction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
-/** Copies the rows of a ledger of any release into an empty replica, and migrates them there. */
+/** Copies the rows of a ledger of any release into an empty replica. */
 public final class LedgerImport {
   private static final int MAX_BATCH_BYTES = 2 << 20;
   private static final int SMALL_ROW_FETCH_COUNT = 200;
@@ -23,23 +30,65 @@ public final class LedgerImport {
     this.table = table;
   }
 
-  /** Copies one consistent state of the ledger at {@code url}, and changes nothing in it. */
-  public static void copyLedger(String url, Database target) {
-    Database.readUrl(
-        url,
-        transaction -> {
-          Schema.migrateDatabase(target, Schema.readVersion(transaction));
-          for (String table : listTables(target)) {
-            LedgerImport copy = new LedgerImport(target, table);
-            transaction.visitRows(
-                "SELECT * FROM " + table,
-                LONG_TABLES.contains(table) ? SMALL_ROW_FETCH_COUNT : 1,
-                row -> copy.addRow(row.getValues()));
-            copy.insertBatch();
-          }
-          return true;
-        });
-    Schema.migrateDatabase(target);
+  /**
+   * Copies one consistent state of the ledger at {@code url}, and changes nothing in it. A
+   * migration is one transaction of any size, which a replica would hold in memory. So it runs on a
+   * SQLite copy in {@code temporaryDirectory}.
+   */
+  public static void copyLedger(String url, Database target, Path temporaryDirectory)
+      throws IOException {
+    Path directory = PrivateDirectories.createEmptyDirectory(temporaryDirectory.resolve("copy"));
+    Path sourceFile = SqliteFiles.findFile(url);
+    if (sourceFile != null) {
+      SqliteFiles.copyDatabase(sourceFile, directory.resolve(Ledger.SQLITE_FILE_NAME));
+    }
+    try (Database copy = Database.openUrl(Ledger.createSqliteUrl(directory))) {
+      if (sourceFile != null) {
+        copy.runTransaction(transaction -> checkCopy(transaction, sourceFile));
+      } else {
+        try (Database source = Database.openUrl(url)) {
+          source.runTransaction(
+              transaction -> {
+                transaction.executeUpdate(
+                    "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+                return copyTables(transaction, copy);
+              });
+        }
+      }
+      Schema.migrateDatabase(copy);
+      copy.runTransaction(transaction -> copyTables(transaction, target));
+    } finally {
+      Files.delete(PrivateDirectories.createEmptyDirectory(directory));
+    }
+  }
+
+  /** Refuses a damaged file, and one that is no ledger, which would be migrated to an empty one. */
+  private static int checkCopy(Transaction transaction, Path sourceFile) throws SQLException {
+    String damage =
+        transaction.queryFirst("PRAGMA integrity_check(1)", row -> row.getString(1)).orElseThrow();
+    if (!damage.equals("ok")) {
+      throw new IllegalArgumentException(sourceFile + " is damaged: " + damage);
+    }
+    if (!Schema.existsInSqlite(transaction)) {
+      throw new IllegalArgumentException(
+          sourceFile
+              + " holds no ledger; a ledger of release 0.3.0 or earlier also needs its -wal file");
+    }
+    return Schema.readVersion(transaction);
+  }
+
+  /** Gives the empty {@code target} the schema version and the rows of {@code source}. */
+  private static boolean copyTables(Transaction source, Database target) throws SQLException {
+    Schema.migrateDatabase(target, Schema.readVersion(source));
+    for (String table : listTables(target)) {
+      LedgerImport copy = new LedgerImport(target, table);
+      source.visitRows(
+          "SELECT * FROM " + table,
+          LONG_TABLES.contains(table) ? SMALL_ROW_FETCH_COUNT : 1,
+          row -> copy.addRow(row.getValues()));
+      copy.insertBatch();
+    }
+    return true;
   }
 
   /** Also deletes the rows that migrations have inserted, since the source has them too. */

@@ -10,4 +10,6 @@ record MergeHeader(
     boolean searchEnded,
     boolean drained,
     long elapsedMillis,
-    long retriedTaskCount) {}
+    long retriedTaskCount,
+    long cpuMillis,
+    long searchCpuMillis) {}

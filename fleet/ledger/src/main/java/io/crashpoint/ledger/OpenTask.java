@@ -21,6 +21,9 @@ final class OpenTask {
   /** Bounds the attempts of a task that ends its whole worker, which then reports no failure. */
   static final int MAX_EXPIRED_COUNT = 10;
 
+  /** From this attempt on, a failure counts also on a worker that has completed no task. */
+  static final int MAX_INCONCLUSIVE_ATTEMPT = 10;
+
   /** Each failed step costs another attempt, so a task with this many makes no further step. */
   static final int MAX_FAILED_STEP_COUNT = 8;
 
@@ -132,6 +135,11 @@ final class OpenTask {
       straggling,
       startedAt
     };
+  }
+
+  /** Returns whether a failure of the next attempt makes a run an error, or fails a merge. */
+  boolean needsDecidingAttempt() {
+    return failureCount == MAX_FAILURE_COUNT - 1;
   }
 
   void releaseLease() {

@@ -56,12 +56,14 @@ final class RequestRecorder {
     loadTasks(sessions);
     for (WorkerSession session : sessions) {
       for (Completion completion : session.request.completions()) {
-        CompletionOutcome outcome = recordCompletion(session.getWorkerId(), completion);
+        OpenTask task = findOpenTask(completion.lease());
+        CompletionOutcome outcome = recordCompletion(session.getWorkerId(), task, completion);
         session.outcomes.add(outcome);
         // A repeated completion has another outcome, so it is not counted again.
-        if (outcome == CompletionOutcome.STORED || outcome == CompletionOutcome.FAILED) {
-          Objects.requireNonNull(campaigns.get(completion.lease().campaignId())).cpuMillis +=
-              completion.cpuMillis();
+        if (task != null && outcome != CompletionOutcome.IGNORED) {
+          CampaignSchedule schedule = getCampaign(task).schedule;
+          schedule.cpuMillis += completion.cpuMillis();
+          schedule.searchCpuMillis += task.search ? completion.cpuMillis() : 0;
         }
       }
       session.request.heldTasks().forEach(held -> recordHeldTask(session, held));
@@ -162,9 +164,8 @@ final class RequestRecorder {
     return current;
   }
 
-  private CompletionOutcome recordCompletion(String workerId, Completion completion)
-      throws SQLException {
-    OpenTask task = findOpenTask(completion.lease());
+  private CompletionOutcome recordCompletion(
+      String workerId, @Nullable OpenTask task, Completion completion) throws SQLException {
     TaskResult result = completion.result();
     Completion.Failure failure = completion.failure();
     if (task == null) {
@@ -211,11 +212,25 @@ final class RequestRecorder {
     schedule.heapRetryCount += noWorkerHasHeap ? 1 : 0;
     if (failure.cause() == Completion.Cause.TASK
         || (noWorkerHasHeap && schedule.heapRetryCount > MAX_HEAP_RETRY_COUNT)) {
-      task.countFailure(workerId, failure);
+      countFailure(task, workerId, lease, failure);
     } else if (failure.cause() != Completion.Cause.OTHER_TASK) {
       schedule.recordWorkerFault(workerId, failure.message(), clockMillis);
     }
     return CompletionOutcome.FAILED;
+  }
+
+  private void countFailure(OpenTask task, String workerId, Lease lease, Completion.Failure failure)
+      throws SQLException {
+    WorkerFailures workerFailures = getCampaign(task).workerFailures;
+    boolean inconclusive =
+        lease.heapBytes() == Lease.WHOLE_HEAP
+            && lease.attempt() < OpenTask.MAX_INCONCLUSIVE_ATTEMPT
+            && !workerFailures.isFailureConclusive(workerId);
+    task.countFailure(workerId, failure);
+    if (inconclusive) {
+      task.failureCount = Math.min(task.failureCount, OpenTask.MAX_FAILURE_COUNT - 1);
+    }
+    workerFailures.recordFailure(workerId);
   }
 
   private CompletionOutcome compareResult(Lease lease, TaskResult result) {
@@ -239,7 +254,7 @@ final class RequestRecorder {
       return CompletionOutcome.IGNORED;
     }
     if (campaign != null && stored.state() == TaskTable.State.COMPLETED) {
-      campaign.addConflict(stored.key());
+      campaign.addConflict(stored.key(), result);
       finishedTasks.put(
           stored.key(),
           new FinishedTask(

@@ -4,6 +4,7 @@ import io.crashpoint.ledger.database.Row;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.MergeSummary;
 import io.crashpoint.ledger.message.Revision;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.ledger.message.TeamUsage;
@@ -50,6 +51,7 @@ final class RunningCampaign {
   final long heapBytesPerTask;
   final Map<String, String> systemProperties;
   final CampaignSchedule schedule;
+  final WorkerFailures workerFailures;
   int leasedCount;
   int queuedCount;
   int stoppingCount;
@@ -57,9 +59,6 @@ final class RunningCampaign {
 
   /** The threads that {@link ThreadShares} has assigned to it in this cycle. */
   int targetCount;
-
-  /** The CPU time of the attempts that this cycle has recorded. */
-  long cpuMillis;
 
   private final Transaction transaction;
   private final long timeLimitMillis;
@@ -69,10 +68,12 @@ final class RunningCampaign {
   private final byte[] storedSchedule;
   private final boolean storedStarted;
   private final int storedFindingCount;
+  private final long storedCpuMillis;
   private final List<Object[]> closedKeys = new ArrayList<>();
   private final List<Object[]> finishedRows = new ArrayList<>();
   private final List<Object[]> outcomeRows = new ArrayList<>();
   private final List<Object[]> conflictKeys = new ArrayList<>();
+  private final List<String> resultWorkerIds = new ArrayList<>();
   private boolean stopped;
 
   private RunningCampaign(Transaction transaction, Row row) throws SQLException {
@@ -83,6 +84,7 @@ final class RunningCampaign {
     timeLimitMillis = row.getLong(4) == 0 ? Long.MAX_VALUE : row.getLong(4);
     storedSchedule = row.getBytes(5);
     schedule = Codec.decodeValue(storedSchedule, CampaignSchedule.class);
+    workerFailures = new WorkerFailures(transaction, id, schedule);
     byte[] properties = row.getBytes(6);
     systemProperties =
         properties == null
@@ -92,6 +94,7 @@ final class RunningCampaign {
     teamSharePercent = row.getInt(8);
     createdAtMillis = row.getLong(9);
     storedStarted = schedule.started;
+    storedCpuMillis = schedule.cpuMillis;
     storedFindingCount = schedule.history.getFindingCount();
   }
 
@@ -146,7 +149,7 @@ final class RunningCampaign {
         team,
         starting ? 1 : 0,
         starting ? Math.max(0, transaction.getTimeMillis() - createdAtMillis) : 0,
-        cpuMillis,
+        schedule.cpuMillis - storedCpuMillis,
         schedule.history.getFindingCount() - storedFindingCount);
   }
 
@@ -176,12 +179,13 @@ final class RunningCampaign {
   void addResult(OpenTask task, String workerId, TaskTable.State state, TaskResult result) {
     finishTask(task, workerId, state, result);
     addOutcome(task.key, state, "", "", result.summary());
+    resultWorkerIds.add(workerId);
     schedule.lastResult = new Revision.StoredResult(task.key.taskId(), workerId);
   }
 
-  void addConflict(TaskKey key) {
+  void addConflict(TaskKey key, TaskResult result) {
     conflictKeys.add(key.toParameters());
-    addOutcome(key, TaskTable.State.CONFLICT, "", "", new byte[0]);
+    addOutcome(key, TaskTable.State.CONFLICT, "", "", result.summary());
   }
 
   void addLateResult(TaskKey key, TaskResult result) {
@@ -234,6 +238,8 @@ final class RunningCampaign {
     transaction.executeBatch(
         "UPDATE finished_task SET state = 'CONFLICT' WHERE campaign_id = ? AND id = ?",
         conflictKeys);
+    workerFailures.recordResults(resultWorkerIds);
+    resultWorkerIds.clear();
     conflictKeys.clear();
     closedKeys.clear();
     finishedRows.clear();
@@ -287,6 +293,10 @@ final class RunningCampaign {
         Codec.encodeValue(result.progress()),
         outcome == null ? new byte[0] : Codec.encodeValue(outcome),
         result.state(),
+        id);
+    transaction.deferUpdate(
+        "UPDATE campaign SET summary = ? WHERE id = ?",
+        Codec.encodeValue(MergeSummary.summarizeMerge(result.progress(), outcome)),
         id);
     schedule.history.addProgress(schedule.servedMillis, result.progress());
     schedule.plannedRunCount = result.progress().plannedRunCount();
@@ -436,7 +446,9 @@ final class RunningCampaign {
             schedule.hasSearchEnded(),
             drained,
             schedule.getElapsedMillis(),
-            schedule.retriedTaskCount);
+            schedule.retriedTaskCount,
+            schedule.cpuMillis,
+            schedule.searchCpuMillis);
     OpenTask.saveTasks(
         transaction,
         List.of(

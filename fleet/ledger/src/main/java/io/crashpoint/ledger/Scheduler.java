@@ -114,6 +114,7 @@ public final class Scheduler {
     List<WorkerSession> leaving =
         sessions.stream().filter(session -> session.request.leaving()).toList();
     if (!leaving.isEmpty() || clockMillis / 1_000 != tick.clockMillis() / 1_000) {
+      RetentionClock.advanceClock(transaction);
       workers.expireWorkers(leaving, delayMillis);
       for (RunningCampaign campaign : campaigns.values()) {
         workers.removeExpiredIds(campaign.schedule.faultNumbersByWorker.keySet());

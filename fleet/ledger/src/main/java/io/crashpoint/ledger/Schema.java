@@ -127,6 +127,21 @@ final class Schema {
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
           DELETE FROM open_task;
           DELETE FROM waiting_outcome
+          """,
+          // RetentionClock starts at the newest stored time, so that each row keeps its age.
+          """
+          CREATE TABLE retention_clock (millis BIGINT NOT NULL, ticked_at BIGINT NOT NULL);
+          INSERT INTO retention_clock SELECT max(millis), 0 FROM (SELECT max(reported_at) AS millis FROM campaign
+            UNION ALL SELECT max(uploaded_at) FROM artifact UNION ALL SELECT 1000000000000) AS times;
+          CREATE TABLE worker_failure (
+            campaign_id TEXT, worker_id TEXT, failure_count INTEGER NOT NULL, PRIMARY KEY (campaign_id, worker_id));
+          CREATE TABLE artifact_part (hash TEXT, part_index INTEGER, part_hash TEXT NOT NULL, PRIMARY KEY (hash, part_index));
+          ALTER TABLE worker ADD COLUMN stalled BOOLEAN NOT NULL DEFAULT FALSE;
+          ALTER TABLE campaign ADD COLUMN summary BYTEA;
+          UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
+          UPDATE campaign SET reported_at = (SELECT millis FROM retention_clock) WHERE state = 'CANCELLED' AND reported_at IS NULL;
+          DELETE FROM open_task;
+          DELETE FROM waiting_outcome
           """);
 
   /** The version that has both the tables of batches and those of tasks. */
@@ -136,6 +151,13 @@ final class Schema {
 
   static void migrateDatabase(Database database) {
     migrateDatabase(database, MIGRATIONS.size());
+  }
+
+  /** Returns whether any migration has run on a SQLite database. */
+  static boolean existsInSqlite(Transaction transaction) throws SQLException {
+    return transaction
+        .queryFirst("SELECT 1 FROM sqlite_schema WHERE name = 'migration'", row -> true)
+        .isPresent();
   }
 
   static int readVersion(Transaction transaction) throws SQLException {

@@ -1,5 +1,7 @@
 package io.crashpoint.ledger;
 
+import io.crashpoint.ledger.message.Exchange;
+
 /**
  * Decides what happens to a task whose step makes no progress, although its worker is in contact.
  * The machine may be frozen, or the run may hang. Only another worker can tell which.
@@ -37,6 +39,12 @@ final class StalledTasks {
     return task.search
         && campaign.schedule.hasSearchEnded()
         && stepMillis > getTimeoutMillis(task.failureCount > 0);
+  }
+
+  /** Returns whether the machine that sent {@code request} may be frozen. */
+  static boolean isWorkerStalled(Exchange.Request request) {
+    return request.heldTasks().stream()
+        .anyMatch(held -> held.stepMillis() > REPEATED_STALL_TIMEOUT_MILLIS);
   }
 
   private static long getTimeoutMillis(boolean repeated) {

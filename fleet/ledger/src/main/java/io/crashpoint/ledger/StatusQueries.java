@@ -5,6 +5,7 @@ import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.MergeSummary;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
@@ -33,28 +34,64 @@ final class StatusQueries {
 
   static Optional<CampaignStatus> findCampaign(Transaction transaction, String id)
       throws SQLException {
-    return selectCampaigns(transaction, "WHERE id = ?", id).stream().findFirst();
+    return selectCampaigns(
+            transaction, "progress, outcome", StatusQueries::readMerge, "WHERE id = ?", id)
+        .stream()
+        .findFirst();
   }
 
-  static List<CampaignStatus> selectCampaigns(
+  /** A campaign of schema version 8 or earlier has no stored summary. */
+  static List<CampaignStatus> selectSummaries(
       Transaction transaction, String clauses, Object... parameters) throws SQLException {
+    return selectCampaigns(
+        transaction,
+        "summary, CASE WHEN summary IS NULL THEN progress END AS progress, CASE WHEN summary IS NULL THEN outcome END AS outcome",
+        row -> {
+          byte[] summary = row.getBytes("summary");
+          if (summary != null) {
+            return Codec.decodeValue(summary, MergeSummary.class);
+          }
+          MergeSummary merge = readMerge(row);
+          return MergeSummary.summarizeMerge(merge.progress(), merge.outcome());
+        },
+        clauses,
+        parameters);
+  }
+
+  /** Returns the whole progress and outcome. */
+  private static MergeSummary readMerge(Row row) throws SQLException {
+    CampaignProgress progress = Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class);
+    byte[] outcome = row.getBytes("outcome");
+    return new MergeSummary(
+        progress,
+        outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class),
+        CampaignStatus.countFindings(progress));
+  }
+
+  private static List<CampaignStatus> selectCampaigns(
+      Transaction transaction,
+      String mergeColumns,
+      Transaction.RowMapper<MergeSummary> mergeMapper,
+      String clauses,
+      Object... parameters)
+      throws SQLException {
     return transaction.queryRows(
         """
-        SELECT id, checker_id, labels, priority, state, stop_cause, created_at, time_limit_millis, schedule, progress, outcome,
+        SELECT id, checker_id, labels, priority, state, stop_cause, created_at, time_limit_millis, schedule, %3$s,
           (SELECT millis FROM clock WHERE checker_id = campaign.checker_id) AS clock_millis,
           (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '' AND %2$s) AS worker_count,
           CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id AND %2$s) ELSE 0 END AS fleet_size
         FROM campaign JOIN merge_result ON campaign_id = id %1$s
         """
-            .formatted(clauses, formatRecentCycleCondition(transaction)),
-        row -> readStatus(transaction, row),
+            .formatted(clauses, formatRecentCycleCondition(transaction), mergeColumns),
+        row -> readStatus(transaction, row, mergeMapper.mapRow(row)),
         parameters);
   }
 
-  private static CampaignStatus readStatus(Transaction transaction, Row row) throws SQLException {
+  private static CampaignStatus readStatus(Transaction transaction, Row row, MergeSummary merge)
+      throws SQLException {
     CampaignSchedule schedule = Codec.decodeValue(row.getBytes("schedule"), CampaignSchedule.class);
     CampaignState state = CampaignState.valueOf(row.getString("state"));
-    byte[] outcome = row.getBytes("outcome");
     long clockMillis = row.getLong("clock_millis");
     return new CampaignStatus(
         row.getString("id"),
@@ -83,8 +120,9 @@ final class StatusQueries {
         state == CampaignState.RUNNING
             ? findOldestTask(transaction, row.getString("id"), clockMillis)
             : null,
-        Codec.decodeValue(row.getBytes("progress"), CampaignProgress.class),
-        outcome.length == 0 ? null : Codec.decodeValue(outcome, CampaignOutcome.class));
+        merge.progress(),
+        merge.outcome(),
+        merge.findingCounts());
   }
 
   private static CampaignStatus.@Nullable OldestTask findOldestTask(

@@ -79,7 +79,9 @@ public final class TaskTable {
                       header.searchEnded(),
                       header.drained(),
                       header.elapsedMillis(),
-                      header.retriedTaskCount()),
+                      header.retriedTaskCount(),
+                      header.cpuMillis(),
+                      header.searchCpuMillis()),
               key.campaignId());
         });
   }
@@ -90,7 +92,7 @@ public final class TaskTable {
       case LATE -> new TaskOutcome.Late(task, row.getBytes(6));
       case COMPLETED, PARTIAL -> new TaskOutcome.Completed(task, row.getBytes(6));
       case FAILED -> new TaskOutcome.Failed(task, row.getString(3), row.getString(4));
-      case CONFLICT -> new TaskOutcome.Conflict(task);
+      case CONFLICT -> new TaskOutcome.Conflict(task, row.getBytes(6));
     };
   }
 

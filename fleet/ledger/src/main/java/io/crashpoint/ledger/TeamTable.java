@@ -87,6 +87,13 @@ public final class TeamTable {
     }
   }
 
+  /** Returns the number of tokens that were valid. */
+  int revokeAllTokens() {
+    return database.runLockedTransaction(
+        transaction ->
+            transaction.executeUpdate("UPDATE token SET revoked = TRUE WHERE NOT revoked"));
+  }
+
   /** Returns the changed team. A new share also applies to its running campaigns. */
   public Team changeLimits(Limits limits) {
     refuseOperator(limits.name());

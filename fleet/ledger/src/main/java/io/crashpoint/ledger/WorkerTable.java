@@ -34,8 +34,9 @@ final class WorkerTable {
     int[] changedCounts =
         transaction.executeBatch(
             """
-        INSERT INTO worker VALUES (?, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE
-        SET sequence = excluded.sequence, free_thread_count = excluded.free_thread_count, seen_at = excluded.seen_at
+        INSERT INTO worker VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE
+        SET sequence = excluded.sequence, free_thread_count = excluded.free_thread_count, seen_at = excluded.seen_at,
+          stalled = excluded.stalled
         WHERE worker.sequence < excluded.sequence
         """,
             sessions.stream()
@@ -46,7 +47,8 @@ final class WorkerTable {
                           checkerId,
                           session.request.sequence(),
                           session.countFreeThreads(),
-                          clockMillis
+                          clockMillis,
+                          StalledTasks.isWorkerStalled(session.request)
                         })
                 .toList());
     Map<String, WorkerSession> newest = new LinkedHashMap<>();

@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.ledger.message.Lease;
+import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.FindingProgress;
 import io.crashpoint.task.MergeResult;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What pages and lists read of campaigns. */
 final class CampaignStatusTest extends LedgerFixture {
@@ -84,5 +91,34 @@ final class CampaignStatusTest extends LedgerFixture {
     ledger.campaigns().cancelCampaign(cancelled);
     assertThat(ledger.campaigns().listIdsByActivity("")).containsExactly(running, cancelled);
     assertThat(ledger.campaigns().listIdsByActivity(cancelled)).containsExactly(cancelled);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void listsCountsWithoutFindingsOrFiles(boolean hasStoredSummary) {
+    List<FindingProgress> findings =
+        Collections.nCopies(500, new FindingProgress("id", "data-loss", "", "", 1, false, true));
+    String id =
+        submitCampaign(
+            new MergeResult(
+                new byte[0],
+                List.of(),
+                null,
+                true,
+                new CampaignProgress(7, 9, 0, 0, 0, 0, findings),
+                new CampaignOutcome("violation", "", List.of(), new TreeMap<>(Map.of("a", "b")))));
+    if (!hasStoredSummary) {
+      ledger
+          .database()
+          .runTransaction(
+              transaction -> transaction.executeUpdate("UPDATE campaign SET summary = NULL"));
+    }
+
+    CampaignStatus listed = ledger.campaigns().listCampaigns(CampaignStatus.Position.START).get(0);
+    assertThat(listed.progress()).isEqualTo(new CampaignProgress(7, 9, 0, 0, 0, 0, List.of()));
+    assertThat(listed.outcome())
+        .isEqualTo(new CampaignOutcome("violation", "", List.of(), new TreeMap<>()));
+    assertThat(listed.findingCounts()).isEqualTo(Map.of("data-loss", 500L));
+    assertThat(getStatus(id).progress().findings()).isEqualTo(findings);
   }
 }

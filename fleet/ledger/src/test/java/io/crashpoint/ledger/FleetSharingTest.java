@@ -171,7 +171,7 @@ final class FleetSharingTest extends LedgerFixture {
   void countsUsageOnceAndKeepsItAfterDeletion() throws Exception {
     String team = createTeam(10);
     String id = submitForTeam(team, "key", 1, listTasks(1));
-    Thread.sleep(20);
+    shiftClock(2);
     Completion completion = createResult(worker.leaseTask(), 0).withCpuMillis(1_500);
     worker.completeTasks(completion);
     worker.completeTasks(completion);
@@ -180,7 +180,7 @@ final class FleetSharingTest extends LedgerFixture {
     TeamUsage usage =
         ledger.teams().listUsage().stream().filter(own -> own.team().equals(team)).toList().get(0);
     assertThat(usage).isEqualTo(new TeamUsage(team, 1, usage.queueMillis(), 1_500, 2));
-    assertThat(usage.queueMillis()).isGreaterThanOrEqualTo(20);
+    assertThat(usage.queueMillis()).isBetween(2_000L, 2_100L);
   }
 
   private Map<String, Long> leaseThreads(int threadCount) {

@@ -14,7 +14,10 @@ import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.ledger.message.TaskKey;
 import io.crashpoint.task.FailedStep;
+import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeInput;
+import io.crashpoint.task.MergeResult;
+import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import java.nio.charset.StandardCharsets;
@@ -23,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -34,6 +38,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each started task has one outcome, which one merge reads. */
 class LedgerTest extends LedgerFixture {
@@ -243,12 +249,12 @@ class LedgerTest extends LedgerFixture {
   }
 
   @Test
-  void listsCampaignThatStoppedLastFirst() throws InterruptedException {
+  void listsCampaignThatStoppedLastFirst() {
     String older = submitCampaign(listTasks(1));
-    Thread.sleep(5);
+    shiftClock(1);
     String newer = submitCampaign(listTasks(1));
     ledger.campaigns().cancelCampaign(newer);
-    Thread.sleep(5);
+    shiftClock(1);
     ledger.campaigns().cancelCampaign(older);
     assertThat(ledger.campaigns().listIdsByActivity("")).containsSubsequence(older, newer);
   }
@@ -426,5 +432,61 @@ class LedgerTest extends LedgerFixture {
                         row -> row.getBytes(1),
                         lease.campaignId()));
     assertThat(summaries).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {8, -8})
+  void deletesNothingAfterStepOfWallClock(int dayCount) {
+    String id = submitCampaign(listTasks(0));
+    worker.runMerge(endCampaign());
+    // A clock that is behind stores the times, and a correct one compares them.
+    shiftClock(Math.min(0, dayCount) * 86_400L);
+    advanceTime(2);
+    ledger.campaigns().markReported(id);
+    String hash = ledger.artifacts().saveArtifact(new byte[] {1});
+    shiftClock(8 * 86_400L);
+    advanceTime(10);
+
+    ledger.campaigns().pruneCampaigns(Duration.ofSeconds(20));
+    assertThat(ledger.campaigns().findCampaign(id)).isPresent();
+    assertThat(ledger.artifacts().findArtifact(hash)).isPresent();
+
+    advanceTime(10);
+    ledger.campaigns().pruneCampaigns(Duration.ofSeconds(20));
+    assertThat(ledger.campaigns().findCampaign(id)).isEmpty();
+  }
+
+  @Test
+  void appliesOrRefusesEachOptionOfRepeatedSubmission() {
+    String id = submitCampaign("key", 0, null, listTasks(1));
+    submitCampaign("other", 1, null, listTasks(1));
+    assertThat(submitCampaign("key", 5, null, listTasks(1))).isEqualTo(id);
+    assertThat(getStatus(id).priority()).isEqualTo(5);
+    assertThat(worker.leaseTask().campaignId()).isEqualTo(id);
+
+    assertThatThrownBy(() -> submitCampaign("key", 5, Duration.ofSeconds(1), listTasks(1)))
+        .hasMessageContaining("another time limit");
+    assertThatThrownBy(() -> submitCampaign("key", 5, null, Map.of("a", "b"), listTasks(1)))
+        .hasMessageContaining("other system properties");
+  }
+
+  @Test
+  void passesSecondExecutionAndCpuTimeToMerge() {
+    submitCampaign(listTasks(1));
+    Lease lease = worker.leaseTask();
+    Completion first = createResult(lease, 1).withCpuMillis(300);
+    worker.completeTasks(first, first, createResult(lease, 2));
+    Lease merge = worker.leaseTask();
+    assertThat(ledger.tasks().findMergeInput(merge.getKey()).orElseThrow().outcomes())
+        .extracting("summary")
+        .containsExactly(new byte[] {1}, new byte[] {2});
+
+    MergeResult shrinking =
+        createMerge(List.of(new ListedTask(new Task(1, new byte[0]), false, null)), null, null);
+    worker.completeTasks(new Completion(merge, null, shrinking, null, 20));
+    worker.completeTasks(createResult(worker.leaseTask(), 0).withCpuMillis(1));
+    assertThat(worker.runMerge(endCampaign()))
+        .extracting(MergeInput::cpuMillis, MergeInput::searchCpuMillis)
+        .containsExactly(321L, 300L);
   }
 }

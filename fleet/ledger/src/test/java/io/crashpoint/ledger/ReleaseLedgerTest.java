@@ -44,8 +44,27 @@ final class ReleaseLedgerTest {
     }
   }
 
+  private static List<CampaignStatus> listWholeCampaigns(Ledger ledger) {
+    return ledger.campaigns().listCampaigns(CampaignStatus.Position.START).stream()
+        .map(summary -> ledger.campaigns().findCampaign(summary.id()).orElseThrow())
+        .toList();
+  }
+
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 4, 5, 7})
+  @ValueSource(ints = {2, 4, 7, 8})
+  void startsRetentionOfCampaignThatMigrationCancels(int version) throws IOException {
+    try (Ledger ledger = Ledger.openUrl(copyLedger(version))) {
+      ledger.campaigns().pruneCampaigns(Duration.ofMinutes(10));
+      assertThat(listWholeCampaigns(ledger))
+          .extracting(CampaignStatus::state)
+          .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
+      ledger.campaigns().pruneCampaigns(Duration.ZERO);
+      assertThat(listWholeCampaigns(ledger)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 5, 7, 8})
   void importsIntoReplicaWhatMigrationKeeps(int version) throws Exception {
     String url = copyLedger(version);
     byte[] source = Files.readAllBytes(directory.resolve("ledger.db"));
@@ -63,8 +82,10 @@ final class ReleaseLedgerTest {
   /** A migration of version 1 or 2 starts the retention period. */
   private static List<String> dumpRowsWithoutTimes(Database database) {
     database.runTransaction(
-        transaction ->
-            transaction.executeUpdate("UPDATE campaign SET reported_at = sign(reported_at)"));
+        transaction -> {
+          transaction.executeUpdate("UPDATE retention_clock SET millis = sign(millis)");
+          return transaction.executeUpdate("UPDATE campaign SET reported_at = sign(reported_at)");
+        });
     return TestReplicas.dumpRows(database);
   }
 
@@ -96,9 +117,7 @@ final class ReleaseLedgerTest {
   void listsViolationsOfCampaignsWithoutReport() throws IOException {
     try (Ledger ledger = Ledger.openUrl(copyLedger(1))) {
       List<CampaignProgress> campaigns =
-          ledger.campaigns().listCampaigns(CampaignStatus.Position.START).stream()
-              .map(CampaignStatus::progress)
-              .toList();
+          listWholeCampaigns(ledger).stream().map(CampaignStatus::progress).toList();
       assertThat(campaigns).extracting(CampaignProgress::runCount).containsExactly(12L, 12L);
       assertThat(campaigns.stream().mapToLong(CampaignProgress::violatingRunCount).sum())
           .isEqualTo(2);
@@ -125,8 +144,7 @@ final class ReleaseLedgerTest {
             .get(0);
     try (Ledger ledger = Ledger.openUrl(url)) {
       ledger.campaigns().pruneCampaigns(Duration.ofMinutes(10));
-      List<CampaignStatus> campaigns =
-          ledger.campaigns().listCampaigns(CampaignStatus.Position.START);
+      List<CampaignStatus> campaigns = listWholeCampaigns(ledger);
       assertThat(campaigns)
           .extracting(CampaignStatus::state)
           .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
@@ -146,7 +164,7 @@ final class ReleaseLedgerTest {
   void addsLateResultsToSchemaVersion5() throws IOException {
     String url = copyLedger(5);
     try (Ledger ledger = Ledger.openUrl(url)) {
-      assertThat(ledger.campaigns().listCampaigns(CampaignStatus.Position.START))
+      assertThat(listWholeCampaigns(ledger))
           .singleElement()
           .satisfies(campaign -> assertThat(campaign.outcome().verdict()).isEqualTo("pass"));
     }
@@ -191,8 +209,7 @@ final class ReleaseLedgerTest {
               digest ->
                   ledger.tasks().findTask(digest.getKey()).orElseThrow().result().digest()
                       == digest.getValue());
-      List<CampaignStatus> campaigns =
-          ledger.campaigns().listCampaigns(CampaignStatus.Position.START);
+      List<CampaignStatus> campaigns = listWholeCampaigns(ledger);
       assertThat(campaigns)
           .extracting(CampaignStatus::state)
           .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);
@@ -228,8 +245,7 @@ final class ReleaseLedgerTest {
                               .summary())
                       .isNotEmpty()
                       .isEqualTo(summary.getValue()));
-      List<CampaignStatus> campaigns =
-          ledger.campaigns().listCampaigns(CampaignStatus.Position.START);
+      List<CampaignStatus> campaigns = listWholeCampaigns(ledger);
       assertThat(campaigns)
           .extracting(CampaignStatus::state)
           .containsExactly(CampaignState.FINISHED, CampaignState.CANCELLED);

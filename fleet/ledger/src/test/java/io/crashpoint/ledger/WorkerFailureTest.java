@@ -13,9 +13,11 @@ import io.crashpoint.task.TaskOutcome;
 import io.crashpoint.task.TaskResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What happens to a worker costs its campaign no result, attempt or search time. */
@@ -316,5 +318,71 @@ final class WorkerFailureTest extends LedgerFixture {
 
     advanceTime(16, other);
     assertThat(other.leaseTask().attempt()).isEqualTo(2);
+  }
+
+  /** Lets each of {@code workers} fail every task that it gets, until none gets one. */
+  private static void failAllTasks(List<TestWorker> workers) {
+    boolean leased = true;
+    while (leased) {
+      leased = false;
+      for (TestWorker faulty : workers) {
+        for (Lease lease : faulty.exchangeTasks(1).leases()) {
+          faulty.completeTasks(Completion.createFailure(lease, "killed", "run 1"));
+          leased = true;
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "5, false", "40, true"})
+  void blamesNoRunForFaultyWorkersWhileHealthyOneIsBusy(int faultyCount, boolean hasResult) {
+    submitCampaign(listTasks(hasResult ? 3 : 2));
+    Lease lease = worker.leaseTask();
+    if (hasResult) {
+      lease = worker.exchangeTasks(2, createResult(lease, 0)).leases().get(1);
+      worker.completeTasks(new Completion(worker.leases.get(0), null, listTasks(0), null));
+    }
+    List<TestWorker> faultyWorkers = Stream.generate(TestWorker::new).limit(faultyCount).toList();
+    faultyWorkers.forEach(faulty -> faulty.exchangeTasks(0));
+    failAllTasks(faultyWorkers);
+
+    Lease deciding = worker.leaseTask();
+    assertThat(deciding.attempt()).isGreaterThanOrEqualTo(OpenTask.MAX_FAILURE_COUNT);
+    assertThat(deciding.failedSteps()).isEmpty();
+    assertThat(worker.completeTasks(createResult(lease, 0), createResult(deciding, 0)))
+        .containsOnly(CompletionOutcome.STORED);
+  }
+
+  @Test
+  void failsNoMergeOnFaultyWorkersWhileHealthyOneIsInContact() {
+    String id = submitCampaign(listTasks(0));
+    worker.exchangeTasks(0);
+    failAllTasks(List.of(other, new TestWorker(), new TestWorker()));
+    worker.runMerge(endCampaign());
+    assertThat(getStatus(id).state()).isEqualTo(CampaignState.FINISHED);
+  }
+
+  @Test
+  void boundsAttemptsOfRunThatEndsEveryExecutor() {
+    submitCampaign(listTasks(1));
+    List<TestWorker> workers = Stream.generate(TestWorker::new).limit(30).toList();
+    workers.forEach(idle -> idle.exchangeTasks(0));
+    for (TestWorker failing : workers.subList(0, OpenTask.MAX_INCONCLUSIVE_ATTEMPT)) {
+      failing.completeTasks(Completion.createFailure(failing.leaseTask(), "exit", "run 1"));
+    }
+    assertThat(worker.leaseTask().failedSteps()).containsExactly(new FailedStep("run 1", "exit"));
+  }
+
+  @Test
+  void reservesNoDecidingAttemptForStalledWorker() {
+    submitCampaign(startSeries());
+    worker.leaseTask();
+    worker.stepMillis = 76_000;
+    worker.exchangeTasks(0);
+    TestWorker third = new TestWorker();
+    other.completeTasks(Completion.createFailure(other.leaseTask(), "exit", "run 1"));
+    third.completeTasks(Completion.createFailure(third.leaseTask(), "exit", "run 1"));
+    assertThat(other.exchangeTasks(2).leases()).anyMatch(lease -> lease.attempt() == 3);
   }
 }

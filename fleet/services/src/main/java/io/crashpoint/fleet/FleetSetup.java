@@ -5,8 +5,11 @@ import io.crashpoint.fleet.replica.ReplicaConfig;
 import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.launcher.AtomicFiles;
 import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.database.SqliteFiles;
 import io.crashpoint.ledger.replica.LedgerBackups;
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -109,8 +112,8 @@ public final class FleetSetup {
   }
 
   /**
-   * {@code sources} is empty, the directories of stopped replicas, or one of: a JDBC URL, a *.url
-   * file with one, a SQLite ledger *.db, or a backup.
+   * {@code sources} is empty, the directories of stopped replicas, or one of: a JDBC URL, a file
+   * with one, a SQLite ledger, or a backup. The content of a file decides, not its name.
    */
   private static void fillDirectories(LedgerBackups backups, List<String> sources)
       throws IOException, InterruptedException {
@@ -129,13 +132,26 @@ public final class FleetSetup {
     } else if (paths.size() > 1 || !Files.isRegularFile(path)) {
       throw new IllegalArgumentException(
           "--from must be one existing file, one jdbc:postgresql: URL, or existing directories");
-    } else if (path.toString().endsWith(".url")) {
-      backups.importDatabase(CoordinatorSettings.readDatabaseUrl(path));
-    } else if (path.toString().endsWith(".db")) {
-      backups.importDatabase("jdbc:sqlite:" + path.toUri());
+    } else if (SqliteFiles.isDatabase(path)) {
+      importDatabase(backups, "jdbc:sqlite:" + path.toUri());
+    } else if (holdsUrl(path)) {
+      importDatabase(backups, CoordinatorSettings.readDatabaseUrl(path));
     } else {
       reportOmittedCampaigns(backups.restoreArchive(path));
     }
+  }
+
+  private static boolean holdsUrl(Path file) throws IOException {
+    try (InputStream input = Files.newInputStream(file)) {
+      return new String(input.readNBytes(1 << 10), StandardCharsets.UTF_8)
+          .matches("(?s)[\\s\uFEFF]*jdbc:.*");
+    }
+  }
+
+  private static void importDatabase(LedgerBackups backups, String url)
+      throws IOException, InterruptedException {
+    SqliteFiles.warnOfMissingLog(url);
+    backups.importDatabase(url);
   }
 
   private static void reportOmittedCampaigns(Set<String> campaignIds) {

@@ -12,6 +12,8 @@ import java.util.List;
  * @param drained whether no task is open or can start, and no outcome follows these
  * @param elapsedMillis the time that has counted against the time limit
  * @param retriedTaskCount how many of the campaign's tasks were started more than once
+ * @param cpuMillis the CPU time of the executor JVMs during all earlier attempts and merges
+ * @param searchCpuMillis the part of {@code cpuMillis} for the tasks of the search
  */
 public record MergeInput(
     byte[] state,
@@ -19,4 +21,6 @@ public record MergeInput(
     boolean searchEnded,
     boolean drained,
     long elapsedMillis,
-    long retriedTaskCount) {}
+    long retriedTaskCount,
+    long cpuMillis,
+    long searchCpuMillis) {}

@@ -23,6 +23,10 @@ public sealed interface TaskOutcome {
    */
   record Late(Task task, byte[] summary) implements TaskOutcome {}
 
-  /** Two executions of a completed task had different digests. */
-  record Conflict(Task task) implements TaskOutcome {}
+  /**
+   * Two executions of a completed task had different digests.
+   *
+   * @param summary that of the second execution
+   */
+  record Conflict(Task task, byte[] summary) implements TaskOutcome {}
 }

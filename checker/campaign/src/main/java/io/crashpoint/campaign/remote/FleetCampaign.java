@@ -1,16 +1,22 @@
 package io.crashpoint.campaign.remote;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crashpoint.campaign.CampaignInputs;
 import io.crashpoint.campaign.OutputDirectory;
+import io.crashpoint.campaign.finding.Baseline;
+import io.crashpoint.campaign.gate.Gate;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.task.CampaignState;
 import io.crashpoint.campaign.task.TaskCodec;
+import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.execution.HeapEstimate;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.SummaryWriter;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.setting.ValueType;
@@ -88,7 +94,7 @@ public final class FleetCampaign {
     labels.put("seed", Long.toString(config.getLong(Option.SEED)));
     return host.submitCampaign(
         new Submission(
-            inputs.computeKey(build),
+            computeSubmissionKey(build, inputs),
             codec.encodeValue(specification),
             Stream.concat(
                     specification.hashesByPath().values().stream(),
@@ -105,6 +111,28 @@ public final class FleetCampaign {
                 .orElseThrow(),
             inputs.commands().systemProperties(),
             plan));
+  }
+
+  /**
+   * Also covers the options that change only the report or the history of findings. A fleet writes
+   * both from the first submission.
+   */
+  private static String computeSubmissionKey(Build build, CampaignInputs inputs)
+      throws IOException {
+    HashStream64 hash =
+        Hashing.komihash5_0()
+            .hashStream()
+            .putString(inputs.computeKey(build))
+            .putString(build.bundle().name())
+            .putString(String.valueOf(inputs.commands().configFile()))
+            .putString(inputs.commands().targetArguments().toString());
+    Baseline baseline = inputs.baseline();
+    hash.putString(baseline == null ? "" : baseline.changedMethods().toString());
+    Gate gate = inputs.gate();
+    for (Path jar : gate == null ? List.<Path>of() : gate.oldBundle().listAllJars()) {
+      hash.putString(new TargetBundle("", List.of(jar), List.of(), List.of()).computeBuildId());
+    }
+    return RunResult.formatDigest(hash.getAsLong());
   }
 
   /** Waits for the campaign's end, and writes its files to {@code output}. */

@@ -222,8 +222,11 @@ public final class FleetTaskRunner implements TaskRunner {
         tasks.addAll(
             state.addLateOutput(
                 inputs, task.task(), codec.decodeValue(late.summary(), TaskOutput.class)));
-      } else {
+      } else if (outcome instanceof TaskOutcome.Conflict conflict) {
         state.addDifference("two executions of task " + task.id() + " had different digests");
+        tasks.addAll(
+            state.addLateOutput(
+                inputs, task.task(), codec.decodeValue(conflict.summary(), TaskOutput.class)));
       }
     }
     if (input.searchEnded()) {
@@ -250,8 +253,8 @@ public final class FleetTaskRunner implements TaskRunner {
     Usage usage =
         new Usage(
             input.elapsedMillis() / 1e3,
-            state.getTaskCpuSeconds() + state.getChildCpuSeconds(),
-            state.getMainSearch().getTotals().getRunCpuNanos() / 1e9,
+            input.cpuMillis() / 1e3 + state.getChildCpuSeconds(),
+            input.searchCpuMillis() / 1e3,
             input.retriedTaskCount());
     CampaignReport report = StateReports.createReport(build, inputs, state, () -> usage);
     Map<String, StoredText> texts = ReportFiles.formatFiles(report, build);

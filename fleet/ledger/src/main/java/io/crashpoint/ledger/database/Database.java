@@ -22,22 +22,6 @@ public interface Database extends AutoCloseable {
         "the database URL must start with jdbc:sqlite: or jdbc:postgresql://");
   }
 
-  /**
-   * Runs {@code work} on one consistent state of the database at {@code url}, and changes nothing.
-   */
-  static <T> T readUrl(String url, Work<T> work) {
-    if (url.startsWith(SqliteDatabase.URL_PREFIX)) {
-      return SqliteDatabase.readFile(url, work);
-    }
-    try (Database database = openUrl(url)) {
-      return database.runTransaction(
-          transaction -> {
-            transaction.executeUpdate("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
-            return work.runStatements(transaction);
-          });
-    }
-  }
-
   /** Returns a query that locks the ledger until the end of the transaction. */
   String getLockQuery();
 

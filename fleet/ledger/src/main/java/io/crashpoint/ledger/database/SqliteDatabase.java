@@ -49,17 +49,6 @@ public final class SqliteDatabase implements Database {
     }
   }
 
-  /** Unlike the constructor, keeps the journal mode and the permissions of the file. */
-  static <T> T readFile(String url, Work<T> work) {
-    try (Connection connection = openLedgerFile(url)) {
-      Transaction transaction = createTransaction(connection, Transaction.Interceptor.NONE);
-      transaction.executeUpdate("BEGIN");
-      return work.runStatements(transaction);
-    } catch (SQLException exception) {
-      throw new LedgerException(url.substring(URL_PREFIX.length()), exception);
-    }
-  }
-
   /**
    * Refuses the state machine of a replica: it is not synced, and holds only the names of files.
    */

@@ -71,6 +71,11 @@ public final class Transaction {
     return timeMillis;
   }
 
+  /** Replaces the database's clock for this transaction. */
+  void setTimeMillis(long millis) {
+    timeMillis = millis;
+  }
+
   /** Runs {@code sql} before the next statement or the commit, without a round trip of its own. */
   public void deferUpdate(String sql, Object... parameters) throws SQLException {
     if (!pipelined) {

@@ -2,7 +2,10 @@ package io.crashpoint.ledger.message;
 
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
+import io.crashpoint.task.FindingProgress;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param ageMillis the time since submission, on the database's clock
  * @param timeLimitMillis 0 for none
  * @param oldestTask null if no task that has started is open
+ * @param findingCounts see {@link #countFindings}; complete also if {@code progress} omits its
+ *     findings
  */
 public record CampaignStatus(
     String id,
@@ -27,7 +32,17 @@ public record CampaignStatus(
     GrowthAges growthAges,
     @Nullable OldestTask oldestTask,
     CampaignProgress progress,
-    @Nullable CampaignOutcome outcome) {
+    @Nullable CampaignOutcome outcome,
+    Map<String, Long> findingCounts) {
+  /** Returns the number of findings that are not muted, by severity, most severe first. */
+  public static Map<String, Long> countFindings(CampaignProgress progress) {
+    return progress.findings().stream()
+        .filter(finding -> !finding.muted())
+        .collect(
+            Collectors.groupingBy(
+                FindingProgress::severity, LinkedHashMap::new, Collectors.counting()));
+  }
+
   public Position getPosition() {
     return new Position(createdAtMillis, id);
   }

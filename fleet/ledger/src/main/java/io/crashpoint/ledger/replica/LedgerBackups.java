@@ -1,6 +1,7 @@
 package io.crashpoint.ledger.replica;
 
 import io.crashpoint.launcher.PrivateDirectories;
+import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.LedgerImport;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
@@ -107,7 +108,7 @@ public final class LedgerBackups {
     try (FileSystem zip = FileSystems.newFileSystem(archive);
         InputStream log = Files.newInputStream(zip.getPath(LOG_ENTRY))) {
       Backups.saveBackup(log, temporaryDirectory.resolve(LOG_ENTRY));
-      return restoreWithIntactFiles(List.of(zip.getPath("/")));
+      return restoreWithIntactFiles(List.of(zip.getPath("/")), /* mayBeStale= */ true);
     }
   }
 
@@ -120,11 +121,16 @@ public final class LedgerBackups {
   public SortedSet<String> restoreDirectories(List<Path> sources)
       throws IOException, InterruptedException {
     exportDirectories(sources);
-    return restoreWithIntactFiles(sources);
+    return restoreWithIntactFiles(
+        sources, /* mayBeStale= */ 2 * sources.size() <= directories.size());
   }
 
-  /** Restores the saved history, without the rows whose files {@code sources} cannot provide. */
-  private SortedSet<String> restoreWithIntactFiles(List<Path> sources)
+  /**
+   * Restores the saved history, without the rows whose files {@code sources} cannot provide.
+   *
+   * @param mayBeStale whether it may lack the revocation of a team's token
+   */
+  private SortedSet<String> restoreWithIntactFiles(List<Path> sources, boolean mayBeStale)
       throws IOException, InterruptedException {
     Path firstDirectory = PrivateDirectories.createDirectory(directories.get(0));
     Set<String> intactHashes = copyIntactFiles(sources, firstDirectory);
@@ -134,6 +140,7 @@ public final class LedgerBackups {
         .restoreMembers(List.of());
     SortedSet<String> campaignIds;
     try (ReplicatedDatabase database = openOnlyReplica(temporaryId, directory)) {
+      Ledger.wrapDatabase(database).prepareRestoredLedger(mayBeStale);
       Set<String> lostHashes = new HashSet<>(database.listNamedHashes());
       lostHashes.removeAll(intactHashes);
       campaignIds = LostFiles.deleteOwners(database, lostHashes);
@@ -157,7 +164,7 @@ public final class LedgerBackups {
     UUID temporaryId = UUID.randomUUID();
     new LedgerBackups(List.of(directory), temporaryDirectory, temporaryId).formatDirectories();
     try (ReplicatedDatabase target = openOnlyReplica(temporaryId, directory)) {
-      LedgerImport.copyLedger(url, target);
+      LedgerImport.copyLedger(url, target, temporaryDirectory);
       target.takeSnapshot().join();
     }
     exportDirectories(List.of(directory));

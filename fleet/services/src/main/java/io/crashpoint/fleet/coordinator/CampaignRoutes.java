@@ -9,6 +9,8 @@ import io.javalin.http.Context;
 import io.javalin.http.ForbiddenResponse;
 import io.javalin.http.NotFoundResponse;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,9 +60,9 @@ final class CampaignRoutes {
   }
 
   void sendStatus(Context context) {
-    CampaignStatus status = findCampaign(context);
+    CampaignStatus status = requireCampaign(context, ledger.campaigns()::findCampaign);
     if (status.outcome() != null) {
-      status = ledger.campaigns().findDurableCampaign(status.id()).orElseThrow();
+      status = requireCampaign(context, ledger.campaigns()::findDurableCampaign);
     }
     context.result(Codec.encodeValue(status));
   }
@@ -89,7 +91,7 @@ final class CampaignRoutes {
    */
   void listAttachments(Context context) {
     context.result(Codec.encodeValue(ledger.tasks().listAttachments(readTaskKey(context))));
-    findCampaign(context);
+    findSummary(context);
   }
 
   void listDigests(Context context) {
@@ -97,7 +99,7 @@ final class CampaignRoutes {
   }
 
   void cancelCampaign(Context context) {
-    String id = findCampaign(context).id();
+    String id = findSummary(context).id();
     if (!canChangeCampaign(context)) {
       throw new ForbiddenResponse("campaign " + id + " belongs to another team");
     }
@@ -124,10 +126,14 @@ final class CampaignRoutes {
     ledger.campaigns().deleteCampaign(context.pathParam("id"));
   }
 
-  private CampaignStatus findCampaign(Context context) {
-    return ledger
-        .campaigns()
-        .findCampaign(context.pathParam("id"))
+  private CampaignStatus findSummary(Context context) {
+    return requireCampaign(context, ledger.campaigns()::findSummary);
+  }
+
+  private static CampaignStatus requireCampaign(
+      Context context, Function<String, Optional<CampaignStatus>> finder) {
+    return finder
+        .apply(context.pathParam("id"))
         .orElseThrow(
             () ->
                 new NotFoundResponse(

@@ -4,16 +4,13 @@ import io.crashpoint.ledger.message.CampaignState;
 import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.task.CampaignOutcome;
 import io.crashpoint.task.CampaignProgress;
-import io.crashpoint.task.FindingProgress;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** A campaign as its page describes it. */
 public record CampaignView(CampaignStatus status) {
@@ -171,11 +168,7 @@ public record CampaignView(CampaignStatus status) {
 
   /** Returns the number of findings that are not muted, by severity, most severe first. */
   public Map<String, Long> countFindings() {
-    return status.progress().findings().stream()
-        .filter(finding -> !finding.muted())
-        .collect(
-            Collectors.groupingBy(
-                FindingProgress::severity, LinkedHashMap::new, Collectors.counting()));
+    return status.findingCounts();
   }
 
   public static String replaceControlCharacters(String text) {

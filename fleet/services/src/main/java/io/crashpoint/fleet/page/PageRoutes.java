@@ -48,7 +48,7 @@ public final class PageRoutes {
               ids.stream()
                   .skip(offset)
                   .limit(CampaignTable.PAGE_SIZE)
-                  .flatMap(id -> ledger.campaigns().findCampaign(id).stream())
+                  .flatMap(id -> ledger.campaigns().findSummary(id).stream())
                   .map(CampaignView::new)
                   .toList();
           return Map.of(

@@ -263,7 +263,7 @@ public final class CoordinatorClient {
     return postValue("campaigns?id=" + TaskKey.checkCampaignId(newId), submission, String.class);
   }
 
-  /** Returns all campaigns, oldest first. */
+  /** Returns all campaigns, oldest first, in the form of {@link CampaignTable#findSummary}. */
   public List<CampaignStatus> listCampaigns() throws IOException, InterruptedException {
     List<CampaignStatus> campaigns = new ArrayList<>();
     CampaignStatus.Position previous = CampaignStatus.Position.START;

@@ -53,7 +53,8 @@ final class CampaignViewTest {
             new CampaignStatus.OldestTask(
                 new TaskKey("night", 208), "7@host", 95_000, 2, "3 s5abc"),
             new CampaignProgress(400, 1_000, 0, 0, 0, 0, List.of()),
-            null));
+            null,
+            Map.of()));
   }
 
   @Test

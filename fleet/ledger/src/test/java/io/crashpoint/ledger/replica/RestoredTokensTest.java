@@ -1,0 +1,58 @@
+package io.crashpoint.ledger.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.TeamTable;
+import io.crashpoint.ledger.message.TeamToken;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A restore keeps the teams' tokens only if its source holds every revocation. */
+final class RestoredTokensTest {
+  @TempDir private Path directory;
+
+  /** A {@code directoryCount} of 0 stands for a backup. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "1, true", "3, false"})
+  void revokesTokensUnlessMajorityIsRestored(int directoryCount, boolean expectedRevoked)
+      throws Exception {
+    String hash = TeamTable.computeHash("token");
+    Path archive = directory.resolve("backup.zip");
+    try (TestReplicas source = new TestReplicas(directory.resolve("source"), 3);
+        TestReplicas restored = new TestReplicas(directory.resolve("restored"), 3)) {
+      source.getBackups().formatDirectories();
+      ReplicatedDatabase leader = source.startMembers();
+      Ledger ledger = Ledger.wrapDatabase(leader);
+      ledger.migrateSchema();
+      ledger.teams().createToken(new TeamToken.Request(hash, "payments", false));
+      try (OutputStream output = Files.newOutputStream(archive)) {
+        leader.writeBackup(output);
+      }
+      int leaderId = leader.getMembership().memberId();
+      source.close();
+      if (directoryCount == 0) {
+        restored.getBackups().restoreArchive(archive);
+      } else {
+        restored
+            .getBackups()
+            .restoreDirectories(
+                IntStream.range(0, directoryCount)
+                    .mapToObj(index -> source.getDirectory((leaderId + index) % 3))
+                    .toList());
+      }
+      assertThat(
+              Ledger.wrapDatabase(restored.startMembers())
+                  .teams()
+                  .findToken(hash)
+                  .orElseThrow()
+                  .revoked())
+          .isEqualTo(expectedRevoked);
+    }
+  }
+}

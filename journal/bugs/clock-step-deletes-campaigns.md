@@ -1,0 +1,18 @@
+# One coordinator's wrong clock deletes every downloaded campaign
+
+- State: fixed
+- Found by: an independent model tester
+- Test: `LedgerTest.deletesNothingAfterStepOfWallClock`
+
+## Symptom
+
+The leader's clock was eight days ahead for a minute, and every downloaded campaign was deleted from all replicas. A step of an hour deleted the jars of a `check` that had not yet submitted.
+
+## Cause
+
+Retention compared stored times with the wall clock of whichever coordinator led.
+
+## Fix
+
+Both times are on `RetentionClock`, a row that cycles advance once a second, by at most 3 s. Schema version 9 starts it at the newest stored time, so that rows keep their ages.
+Time in which no coordinator runs no longer counts. `fleet prune --older-than` still uses the wall clock, since an operator expects it to count that time.
