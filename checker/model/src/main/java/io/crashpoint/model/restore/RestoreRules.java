@@ -43,7 +43,10 @@ public final class RestoreRules {
   private long requiredIndex;
 
   /** The state that the first restored voter recovered, after all commands of its log. */
-  private @Nullable Long restoredDigest;
+  private @Nullable StateDigest restoredState;
+
+  /** The nodes whose latest replaced disk is an older copy. */
+  private long rolledBackNodes;
 
   private long highestOwnTerm;
   private final Set<Long> foreignTerms = new HashSet<>();
@@ -76,6 +79,11 @@ public final class RestoreRules {
   public Event translateEvent(NodeState node, Event event) {
     if (event instanceof Event.Started started
         && started.diskOrigin() != Event.DiskOrigin.RETAINED) {
+      long singleton = NodeSet.createSingleton(node.id);
+      rolledBackNodes =
+          started.diskOrigin() == Event.DiskOrigin.ROLLED_BACK
+              ? rolledBackNodes | singleton
+              : rolledBackNodes & ~singleton;
       node.disk.restored = started.diskOrigin() == Event.DiskOrigin.RESTORED;
       node.disk.foreign = started.diskOrigin() == Event.DiskOrigin.EARLIER_CLUSTER;
       if (node.disk.restored) {
@@ -94,6 +102,11 @@ public final class RestoreRules {
 
   /** Runs {@code otherRules} for {@code event}, unless these rules reject it first. */
   public void checkEvent(NodeState node, Event event, Runnable otherRules) {
+    if (event instanceof Event.Recovered recovered
+        && isCopyOfRestoredDisk(node, recovered.state())) {
+      node.disk.restored = true;
+      node.disk.formatted = true;
+    }
     boolean restoredVoter = isRestoredVoter(node);
     if (event instanceof Event.Recovered recovered) {
       checkForeignDisk(node, recovered.state());
@@ -103,9 +116,20 @@ public final class RestoreRules {
     }
     checkTerm(node, event);
     otherRules.run();
-    if (restoredVoter && event instanceof Event.Recovered && outcomes == null) {
-      requireRestoredCommands(node);
+    if (restoredVoter && event instanceof Event.Recovered recovered) {
+      if (outcomes == null) {
+        requireRestoredCommands(node);
+      } else {
+        outcomes.requireRestoredCommands(node, recovered.state());
+      }
     }
+  }
+
+  /** Until a restored voter has recovered, only the restore can have written a history. */
+  private boolean isCopyOfRestoredDisk(NodeState node, RecoveredState state) {
+    return restoredState == null
+        && NodeSet.contains(rolledBackNodes, node.id)
+        && state.lastIndex() > 0;
   }
 
   /** Returns whether {@link #checkEvent} has anything to check in this cluster. */
@@ -117,13 +141,18 @@ public final class RestoreRules {
     if (action instanceof Event.BackupStarted started) {
       exporting = started.exported();
       requiredIndex = exporting ? getLastIndex(listSavedStates()) : model.revealedIndex;
-    } else if (action instanceof Event.BackupSaved && origin != null && restoredDigest == null) {
+    } else if (action instanceof Event.BackupSaved && origin != null && restoredState == null) {
       // No voter has recovered yet, so the directories hold only what the restore wrote.
       savedBackup = origin;
     } else if (action instanceof Event.BackupSaved) {
       List<StateDigest> states = new ArrayList<>(listSavedStates());
       if (exporting && outcomes == null) {
         addStates(states, model.history.listUnsavedEntries());
+      }
+      if (restoredState != null) {
+        // No node need have applied the restored commands, or revealed them to a client.
+        states.add(restoredState);
+        requiredIndex = Math.max(requiredIndex, restoredState.lastCommandIndex());
       }
       savedBackup = BackupBounds.create(states, requiredIndex, exporting && outcomes != null);
     }
@@ -162,8 +191,10 @@ public final class RestoreRules {
 
   private void checkRestoredState(NodeState node, RecoveredState state) {
     BackupBounds backup = Objects.requireNonNull(origin);
-    List<Long> digests = listDigests(state);
-    long digest = digests.get(digests.size() - 1);
+    List<StateDigest> states = listStates(state);
+    List<Long> digests = states.stream().map(StateDigest::digest).toList();
+    StateDigest lastState = states.get(states.size() - 1);
+    long digest = lastState.digest();
     model.recordPrecondition(Precondition.RESTORED_CLUSTER);
     if (!state.state().intact() || !backup.permitsDigests(digests)) {
       boolean stale =
@@ -175,30 +206,33 @@ public final class RestoreRules {
           "a state of the earlier cluster that includes its command at index "
               + backup.requiredIndex(),
           state);
-    } else if (restoredDigest != null && restoredDigest != digest) {
+    } else if (restoredState != null && restoredState.digest() != digest) {
       rejectData(
           node,
           SubCase.RESTORED_NODES_DIFFER,
           "the data that another voter got from that backup",
           state);
     }
-    restoredDigest = digest;
+    restoredState = lastState;
+    model.revealedIndex = Math.max(model.revealedIndex, lastState.lastCommandIndex());
     checkRestoredVoters(node, state.configuration());
   }
 
-  /** Returns the digest of the state machine, and that after each later command of the log. */
-  private static List<Long> listDigests(RecoveredState state) {
+  /** Returns the state of the state machine, and that after each later command of the log. */
+  private static List<StateDigest> listStates(RecoveredState state) {
     long appliedIndex =
         Math.max(
             state.state().lastCommandIndex(),
             state.snapshot() == null ? 0 : state.snapshot().index());
-    List<Long> digests = new ArrayList<>(List.of(state.state().digest()));
+    List<StateDigest> states = new ArrayList<>(List.of(state.state()));
     for (LogEntry entry : state.entries()) {
       if (entry.index() > appliedIndex && entry.commandHash() != 0) {
-        digests.add(Digests.extendState(digests.get(digests.size() - 1), entry.commandHash()));
+        long digest =
+            Digests.extendState(states.get(states.size() - 1).digest(), entry.commandHash());
+        states.add(new StateDigest(entry.index(), digest, true));
       }
     }
-    return digests;
+    return states;
   }
 
   private void rejectData(NodeState node, SubCase subCase, String expected, RecoveredState state) {

@@ -4,6 +4,7 @@ import io.crashpoint.model.ValidationResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.coverage.SubCase;
+import io.crashpoint.model.restore.RestoreRules;
 import io.crashpoint.model.state.NodeState;
 import io.crashpoint.model.state.Promises;
 import io.crashpoint.trace.ClaimLevel;
@@ -49,6 +50,7 @@ public final class OrderedValidator implements EventSink {
 
   private long nodesWithMissingSend;
   private boolean positionSkipped;
+  private boolean restoreImplied;
   private @Nullable Violation violationBeforeGap;
 
   public OrderedValidator(TraceManifest manifest) {
@@ -76,6 +78,7 @@ public final class OrderedValidator implements EventSink {
         && !sentMessageIds.contains(received.messageId())) {
       nodesWithMissingSend |= NodeSet.createSingleton(received.sender());
     }
+    restoreImplied |= RestoreRules.impliesRestore(event);
     boolean validBeforeEvent = !positionSkipped && validator.getFirstViolation() == null;
     Promises promises = state.promises;
     validator.accept(node, incarnation, sequence, event);
@@ -128,12 +131,16 @@ public final class OrderedValidator implements EventSink {
     }
     ValidationResult unordered =
         validateUnordered(source, hasUncountedTail() ? null : violationAfterImpliedCrash);
+    // A restore in a gap makes a read of an older state legal.
     List<Violation> proven =
         ordered.violations().stream()
             .filter(
                 violation ->
                     violation.equals(violationBeforeGap)
-                        || violation.cause().equals(SubCase.COMPLETED_OPERATION_MISSING.getId()))
+                        || (!restoreImplied
+                            && violation
+                                .cause()
+                                .equals(SubCase.COMPLETED_OPERATION_MISSING.getId())))
             .toList();
     return proven.isEmpty() || unordered.verdict() == Verdict.VIOLATION
         ? unordered

@@ -120,7 +120,7 @@ final class CheckpointFiles {
     }
   }
 
-  static void syncPath(Path path) throws IOException {
+  private static void syncPath(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path)) {
       channel.force(true);
     }

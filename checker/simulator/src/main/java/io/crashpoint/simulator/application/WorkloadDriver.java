@@ -70,19 +70,22 @@ public final class WorkloadDriver implements AttachedState {
     return directory.equals(KEY) || directory.startsWith(KEY + "-");
   }
 
-  /** Creates the directory {@code name} in {@code parent} unless it exists, and syncs its name. */
-  public static Path createDurableDirectory(Path parent, String name) throws IOException {
-    Path directory = Files.createDirectories(parent.resolve(name));
-    CheckpointFiles.syncPath(parent);
-    return directory;
-  }
-
-  /** Opens the state of {@code workload} below the existing {@code dataDirectory}. */
-  public void openState(Workload workload, Path dataDirectory) throws IOException {
-    state = workload.openState(createDurableDirectory(dataDirectory, KEY));
+  /**
+   * Opens the state of {@code workload} below {@code dataDirectory}.
+   *
+   * @param namePersister makes a directory's name durable. A sync of its parent would also save the
+   *     library's unsynced names
+   */
+  public void openState(Workload workload, Path dataDirectory, Consumer<Path> namePersister)
+      throws IOException {
+    Path directory = Files.createDirectories(dataDirectory.resolve(KEY));
+    namePersister.accept(directory);
+    state = workload.openState(directory);
     if (state instanceof CheckpointState files) {
-      checkpoints =
-          new CheckpointFiles(files, createDurableDirectory(dataDirectory, CHECKPOINT_DIRECTORY));
+      Path checkpointDirectory =
+          Files.createDirectories(dataDirectory.resolve(CHECKPOINT_DIRECTORY));
+      namePersister.accept(checkpointDirectory);
+      checkpoints = new CheckpointFiles(files, checkpointDirectory);
     }
     callExclusively(
         current -> observeState(Operation.OPEN, current.getAppliedIndex(), null, current));

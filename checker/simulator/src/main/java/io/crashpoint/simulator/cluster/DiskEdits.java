@@ -1,10 +1,12 @@
 package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.step.RandomStream;
+import io.crashpoint.simulator.application.WorkloadDriver;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -42,17 +44,24 @@ public final class DiskEdits {
   }
 
   static DiskImage deleteRandomFile(DiskImage image, RandomStream random) {
-    if (image.listFiles().isEmpty()) {
+    if (image.listFiles().stream()
+        .map(FileSummary::path)
+        .allMatch(WorkloadDriver::isWorkloadPath)) {
       return image;
     }
     return editImage(
             image,
             paths -> {
-              Path file = random.drawElement(paths.stream().filter(Files::isRegularFile).toList());
+              Path file =
+                  random.drawElement(paths.stream().filter(DiskEdits::isLibraryFile).toList());
               Files.delete(file);
               syncDirectory(Objects.requireNonNull(file.getParent()));
             })
         .markDamaged();
+  }
+
+  private static boolean isLibraryFile(Path path) {
+    return Files.isRegularFile(path) && !WorkloadDriver.isWorkloadPath(path.getName(0).toString());
   }
 
   private static DiskImage editImage(DiskImage image, Edit edit) {

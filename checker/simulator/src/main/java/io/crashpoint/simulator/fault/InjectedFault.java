@@ -2,6 +2,7 @@ package io.crashpoint.simulator.fault;
 
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.FaultEffect;
@@ -26,4 +27,9 @@ public record InjectedFault(
     DiskState disk,
     DiskModel model,
     List<LostEffect> keptEffects,
-    boolean halfOpenConnections) {}
+    boolean halfOpenConnections) {
+  /** Returns what is left of {@link #disk}. */
+  public DiskImage createImage() {
+    return disk.createImage(model, effect.loss(), keptEffects);
+  }
+}

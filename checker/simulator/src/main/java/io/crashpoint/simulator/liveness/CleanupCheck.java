@@ -129,7 +129,8 @@ final class CleanupCheck {
   }
 
   private boolean isReplicaFile(String path) {
-    return replicaFiles == null || replicaFiles.getOwner(path) == group.getNumber();
+    return !WorkloadDriver.isWorkloadPath(path)
+        && (replicaFiles == null || replicaFiles.getOwner(path) == group.getNumber());
   }
 
   /** Returns false if {@code deleted} remains false in a wait without faults, which is a leak. */
@@ -181,6 +182,7 @@ final class CleanupCheck {
     }
     validator.recordPrecondition(Precondition.CLOSED_DELETED_FILES);
     List<String> paths = new ArrayList<>(disk.listUnlinkedOpenPaths());
+    paths.removeIf(WorkloadDriver::isWorkloadPath);
     if (paths.isEmpty()) {
       return;
     }

@@ -3,6 +3,7 @@ package io.crashpoint.simulator.liveness;
 import io.crashpoint.disk.FileSummary;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.simulator.application.WorkloadDriver;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -105,7 +106,9 @@ public final class FullDiskCheck {
   private static Map<String, Long> listSizes(Incarnation incarnation) {
     Map<String, Long> sizesByPath = new HashMap<>();
     for (FileSummary file : incarnation.getDisk().captureState().listFiles()) {
-      sizesByPath.put(file.path(), file.size());
+      if (!WorkloadDriver.isWorkloadPath(file.path())) {
+        sizesByPath.put(file.path(), file.size());
+      }
     }
     return sizesByPath;
   }

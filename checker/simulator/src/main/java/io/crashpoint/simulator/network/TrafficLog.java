@@ -88,10 +88,14 @@ public final class TrafficLog {
     groupId = observedGroupId;
   }
 
-  /** Returns whether any message was sent to {@code receiver} after {@code startMicros}. */
-  public boolean hasSentTo(int receiver, long startMicros) {
+  /**
+   * Returns whether a message that may hold entries or a chunk was sent to {@code receiver} after
+   * {@code startMicros}.
+   */
+  public boolean hasSentDataTo(int receiver, long startMicros) {
     Links links = new Links((1L << nodeCount) - 1, NodeSet.createSingleton(receiver), startMicros);
-    return Arrays.stream(Message.Kind.values()).anyMatch(links::hasCarried);
+    return Stream.of(Message.Kind.APPEND_REQUEST, Message.Kind.SNAPSHOT_CHUNK, Message.Kind.OTHER)
+        .anyMatch(links::hasCarried);
   }
 
   private int getIndex(int sender, int receiver, Message.Kind kind, boolean success) {

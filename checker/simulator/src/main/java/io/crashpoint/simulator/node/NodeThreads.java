@@ -38,7 +38,7 @@ final class NodeThreads implements ThreadHost {
 
   @Override
   public void scheduleAt(long timeMicros, Runnable action) {
-    queue.scheduleAt(timeMicros, action);
+    queue.scheduleAt(timeMicros, action, scheduler);
   }
 
   @Override

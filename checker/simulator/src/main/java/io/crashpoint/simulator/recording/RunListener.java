@@ -37,6 +37,12 @@ public interface RunListener {
 
   default void onFault(InjectedFault fault) {}
 
+  /**
+   * Called for each fault that interrupts a backup tool, and for the power loss after each tool
+   * that has returned. Its disk is the operator's for a backup, and a new voter's for a restore.
+   */
+  default void onToolFault(InjectedFault fault) {}
+
   default void onRestoredDisk(RestoredDisk disk) {}
 
   /** Called on the preempted thread, before it stops. */

@@ -201,6 +201,7 @@ final class BackupSteps {
   private boolean isRestorable(BackupFile file, int voter, long voters) {
     return ToolProcess.runTool(
             context,
+            operator,
             group.getCluster().getNode(voter),
             DiskImage.EMPTY,
             null,
@@ -212,7 +213,7 @@ final class BackupSteps {
     if (!result.returned()) {
       return tools.reportFailure(toolName, result);
     }
-    BackupFile durable = new BackupFile(ToolProcess.losePower(context, result.image()));
+    BackupFile durable = new BackupFile(tools.losePower(0, result.image()).createImage());
     group.getValidator().recordPrecondition(Precondition.SAVED_BACKUP);
     if (!durable.hasSameContent(new BackupFile(result.image()))) {
       return reportLoss(

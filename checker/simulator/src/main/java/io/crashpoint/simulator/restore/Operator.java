@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.restore;
 
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.fault.FaultInjector;
@@ -17,10 +18,29 @@ public final class Operator {
   /** The cluster before the latest restore, and its nodes' disks at that instant. */
   record EarlierCluster(Cluster cluster, Map<Integer, DiskImage> imagesByNode) {}
 
+  /** A name from a timestamp in seconds differs between two calls of a tool. */
+  private static final long TOOL_INTERVAL_MICROS = ValueType.SECOND;
+
   private final List<ArmedFault<Step.RestoreFault>> armedFaults = new ArrayList<>();
+  private int toolProcessCount;
+  private long earliestToolStartMicros;
   BackupFile backup = BackupFile.ABSENT;
   boolean backupSaved;
   @Nullable EarlierCluster earlier;
+
+  /** Returns an incarnation number that no other process of the run has, which seeds its draws. */
+  int allocateToolIncarnation() {
+    return Integer.MIN_VALUE + toolProcessCount++;
+  }
+
+  /** Returns the virtual time at which a tool starts, if the cluster's is {@code nowMicros}. */
+  long getNextToolStartMicros(long nowMicros) {
+    return Math.max(nowMicros, earliestToolStartMicros);
+  }
+
+  void recordToolEnd(long endMicros) {
+    earliestToolStartMicros = endMicros + TOOL_INTERVAL_MICROS;
+  }
 
   void armFault(Step.RestoreFault step, int stepIndex, long nodes) {
     armedFaults.add(new ArmedFault<>(step, stepIndex, nodes));

@@ -9,6 +9,7 @@ import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ClusterRestore;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.run.RunContext;
@@ -104,9 +105,9 @@ public final class RestoreSteps {
       if (!result.returned()) {
         return tools.reportFailure("restore", result);
       }
-      cluster.reportRestoredDisk(
-          new RestoredDisk(voter, ToolProcess.captureState(result.image()), result.calls()));
-      images.put(voter, ToolProcess.losePower(context, result.image()));
+      InjectedFault powerLoss = tools.losePower(voter, result.image());
+      cluster.reportRestoredDisk(new RestoredDisk(voter, powerLoss.disk(), result.calls()));
+      images.put(voter, powerLoss.createImage());
     }
 
     operator.disarmFaults(cluster.getFaultInjector());
@@ -153,6 +154,7 @@ public final class RestoreSteps {
       ToolProcess.Result result =
           ToolProcess.runTool(
               context,
+              operator,
               cluster.getNode(voter),
               image,
               null,

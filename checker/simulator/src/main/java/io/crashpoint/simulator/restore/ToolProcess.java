@@ -3,13 +3,18 @@ package io.crashpoint.simulator.restore;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Mask;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.ClusterNode;
+import io.crashpoint.simulator.fault.FileRoles;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.fault.RestoredDisk;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
@@ -35,7 +40,7 @@ final class ToolProcess implements IncarnationHost {
    * How a call ended.
    *
    * @param image the disk afterwards, with what is still unsynced
-   * @param faultInjected whether the fault's storage call was reached
+   * @param injectedFault the fault, if its storage call was reached
    * @param failure the exception or hang that ended the call, or null
    * @param hung whether the failure is no exception, so that nothing makes it legal
    * @param calls the storage calls that change the disk
@@ -43,7 +48,7 @@ final class ToolProcess implements IncarnationHost {
   record Result(
       boolean returned,
       DiskImage image,
-      boolean faultInjected,
+      @Nullable InjectedFault injectedFault,
       @Nullable FailureCause failure,
       boolean hung,
       List<RestoredDisk.ToolCall> calls) {}
@@ -59,21 +64,29 @@ final class ToolProcess implements IncarnationHost {
   private @Nullable DiskState finalState;
 
   private ToolProcess(
-      RunContext context, ClusterNode node, DiskImage image, Step.@Nullable InterruptTool fault) {
+      RunContext context,
+      ClusterNode node,
+      int incarnationNumber,
+      DiskImage image,
+      Step.@Nullable InterruptTool fault) {
     this.fault = fault;
     this.node = node;
-    process = new Incarnation(context, this, node.getId(), 0, image);
+    process = new Incarnation(context, this, node.getId(), incarnationNumber, image);
   }
 
   /** Runs {@code call} on {@code image} while the cluster's time stands still. */
   static Result runTool(
       RunContext context,
+      Operator operator,
       ClusterNode node,
       DiskImage image,
       Step.@Nullable InterruptTool fault,
       Call call) {
     RunContext ownContext = context.withNewQueue();
-    ToolProcess tool = new ToolProcess(ownContext, node, image, fault);
+    long startMicros = operator.getNextToolStartMicros(context.queue().getNowMicros());
+    ownContext.queue().advanceTime(startMicros);
+    ToolProcess tool =
+        new ToolProcess(ownContext, node, operator.allocateToolIncarnation(), image, fault);
     tool.process.submitTask(
         () -> {
           call.callTool(tool.process.getDataDirectory());
@@ -88,38 +101,48 @@ final class ToolProcess implements IncarnationHost {
       FailureCause stall = new FailureCause("it did not return", "no return");
       tool.handleFailure(
           Event.FailureKind.HUNG,
-          new StallDiagnosis(stall, ownContext.queue().getNowMicros() / 2)
+          new StallDiagnosis(stall, (startMicros + ownContext.queue().getNowMicros()) / 2)
               .explainStall(tool.process, List.of(), ""));
     }
     DiskState state = tool.endProcess();
     tool.process.releaseResources();
+    operator.recordToolEnd(ownContext.queue().getNowMicros());
+    InjectedFault injected =
+        fault != null && tool.faultInjected
+            ? createFault(
+                context, node.getId(), state, FaultEffect.create(fault.kind(), fault.loss()))
+            : null;
     return new Result(
         tool.returned,
-        tool.createImage(context, state),
-        tool.faultInjected,
+        injected == null ? state.createImage(DiskModel.PROCESS, Loss.NONE) : injected.createImage(),
+        injected,
         tool.failure,
         tool.hung,
         tool.calls);
   }
 
-  /** Returns what a power loss leaves of {@code image}. It damages no synced byte. */
-  static DiskImage losePower(RunContext context, DiskImage image) {
-    return captureState(image).createImage(getDiskModel(context, FaultKind.POWER_LOSS), Loss.ALL);
+  /** Returns a power loss of the machine of {@code node}, whose disk is {@code image}. */
+  static InjectedFault createPowerLoss(RunContext context, int node, DiskImage image) {
+    return createFault(
+        context, node, captureState(image), FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL));
   }
 
-  static DiskState captureState(DiskImage image) {
+  /** The fault damages no synced byte, and the run's masks apply to it. */
+  private static InjectedFault createFault(
+      RunContext context, int node, DiskState state, FaultEffect effect) {
+    DiskModel model = context.scenario().settings().getDiskModel(effect.kind());
+    model = model == DiskModel.CORRUPT ? DiskModel.LINUX : model;
+    List<Mask> masks = context.scenario().masks();
+    List<LostEffect> keptEffects =
+        masks.isEmpty()
+            ? List.of()
+            : new FileRoles(context.target().getTarget())
+                .selectSyncedEffects(state.listLostEffects(model, effect.loss()), masks);
+    return new InjectedFault(node, null, effect, -1, state, model, keptEffects, false);
+  }
+
+  private static DiskState captureState(DiskImage image) {
     return new SimulatedDisk(image, call -> null).captureState();
-  }
-
-  private static DiskModel getDiskModel(RunContext context, FaultKind kind) {
-    DiskModel model = context.scenario().settings().getDiskModel(kind);
-    return model == DiskModel.CORRUPT ? DiskModel.LINUX : model;
-  }
-
-  private DiskImage createImage(RunContext context, DiskState state) {
-    return fault != null && faultInjected
-        ? state.createImage(getDiskModel(context, fault.kind()), fault.loss())
-        : state.createImage(DiskModel.PROCESS, Loss.NONE);
   }
 
   private DiskState endProcess() {

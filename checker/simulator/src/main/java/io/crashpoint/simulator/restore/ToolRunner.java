@@ -6,6 +6,7 @@ import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
+import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.optional.BackupTools;
@@ -54,24 +55,35 @@ final class ToolRunner {
       ToolProcess.Result result =
           ToolProcess.runTool(
               context,
+              operator,
               group.getCluster().getNode(Long.numberOfTrailingZeros(nodes)),
               image,
               fault == null ? null : fault.step(),
               call);
-      if (fault != null && !result.faultInjected()) {
+      InjectedFault injected = result.injectedFault();
+      if (injected != null) {
+        group.getCluster().reportToolFault(injected);
+      } else if (fault != null) {
         group
             .getCluster()
             .getFaultInjector()
             .recordSkippedStep(
                 fault.step(), fault.stepIndex(), "the tool made no such storage call");
       }
-      if (result.returned() || result.hung() || !result.faultInjected()) {
+      if (result.returned() || result.hung() || injected == null) {
         group.getValidator().recordPrecondition(Precondition.TOOL_CALL);
         return result;
       }
       image = result.image();
       interruptionListener.accept(image);
     }
+  }
+
+  /** Injects a power loss after a tool has returned on the machine of {@code node}. */
+  InjectedFault losePower(int node, DiskImage image) {
+    InjectedFault powerLoss = ToolProcess.createPowerLoss(context, node, image);
+    group.getCluster().reportToolFault(powerLoss);
+    return powerLoss;
   }
 
   /** Returns the call that restores {@code node} from {@code file}. */

@@ -290,7 +290,7 @@ class WorkloadDriverTest {
 
   private WorkloadDriver createDriver(Sum state, long diskId) throws IOException {
     WorkloadDriver driver = new WorkloadDriver(observations::add, failures::add, () -> diskId);
-    driver.openState(state, directory);
+    driver.openState(state, directory, path -> {});
     return driver;
   }
 

@@ -45,6 +45,17 @@ class IdleVoterChangeCheckTest {
     assertThat(runVoterChange("{write: 1}", target).violation()).isNull();
   }
 
+  @Test
+  void laggingVoterThatGetsOnlyHeartbeatsIsAViolation() {
+    Message heartbeat = new Message(Message.Kind.HEARTBEAT, 1, 0, 0, false);
+    FakeTarget target =
+        new FakeTarget(
+            environment -> sendPeriodically(environment, 1, heartbeat), Capability.STEADY_STATE);
+
+    assertThat(runVoterChange("{write: 1}", target).failureSite())
+        .isEqualTo("the requested voter change did not commit in an idle cluster");
+  }
+
   private static void sendPeriodically(NodeEnvironment environment, int receiver, Message message) {
     if (environment.getNodeId() == 0) {
       environment.sendMessage(receiver, "", message);

@@ -28,7 +28,8 @@ class DecodedStreamTest extends ConnectedNodes {
     readByte(nodeB, receiver);
     Event.MessageSent sent = (Event.MessageSent) events.get(0);
     assertThat(events).hasSize(1);
-    assertThat(cluster.getNetwork().getTraffic().hasSentTo(1, 0)).isTrue();
+    assertThat(cluster.getNetwork().getTraffic().describeReplication(0, 0b10, 0))
+        .isEqualTo("heartbeats are unanswered");
     readByte(nodeB, receiver);
 
     assertThat(events)

@@ -50,7 +50,7 @@ final class PendingWork {
     if (model == DiskModel.CORRUPT) {
       for (Namespace.Link link : state.listLinks()) {
         InodeState inode = state.getInode(link.inode());
-        if (inode.getDamageableSize() > 0) {
+        if (inode.getDamageableSize() > 0 && state.isDamageable(link.path())) {
           damageableFiles.add(inode);
         }
       }

@@ -137,6 +137,13 @@ public final class Journal {
     return persistOperations(needed, operation -> operation.changesDirectory(directory));
   }
 
+  /**
+   * Returns the journal in which the name of {@code inode} is durable. It commits no transaction.
+   */
+  public Journal persistName(int inode) {
+    return persistOperations(0, operation -> operation.inode() == inode);
+  }
+
   private long findLastTransaction(Predicate<Operation> isNeeded) {
     for (int index = operations.length - 1; index >= 0; index--) {
       if (isNeeded.test(operations[index])) {

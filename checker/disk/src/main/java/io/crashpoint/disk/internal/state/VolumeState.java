@@ -5,10 +5,13 @@ import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.Range;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The immutable state of a whole volume, captured from a running disk or left by a crash. */
 public final class VolumeState {
+  public static final Predicate<String> ALL_PATHS = path -> true;
+
   public static final VolumeState EMPTY =
       new VolumeState(
           Journal.EMPTY,
@@ -23,6 +26,7 @@ public final class VolumeState {
   private final long lineageHash;
   private final boolean isDamaged;
   private final int atomicWriteBytes;
+  private final Predicate<String> damageFilter;
   private volatile long fingerprint;
 
   /**
@@ -38,7 +42,7 @@ public final class VolumeState {
       int nextInodeId,
       long lineageHash,
       boolean isDamaged) {
-    this(journal, inodes, nextInodeId, lineageHash, isDamaged, Range.SECTOR_SIZE);
+    this(journal, inodes, nextInodeId, lineageHash, isDamaged, Range.SECTOR_SIZE, ALL_PATHS);
   }
 
   private VolumeState(
@@ -47,8 +51,10 @@ public final class VolumeState {
       int nextInodeId,
       long lineageHash,
       boolean isDamaged,
-      int atomicWriteBytes) {
+      int atomicWriteBytes,
+      Predicate<String> damageFilter) {
     this.atomicWriteBytes = atomicWriteBytes;
+    this.damageFilter = damageFilter;
     this.isDamaged = isDamaged;
     this.journal = journal;
     this.inodes = inodes;
@@ -73,7 +79,8 @@ public final class VolumeState {
   }
 
   public VolumeState markDamaged() {
-    return new VolumeState(journal, inodes, nextInodeId, lineageHash, true, atomicWriteBytes);
+    return new VolumeState(
+        journal, inodes, nextInodeId, lineageHash, true, atomicWriteBytes, damageFilter);
   }
 
   /** Returns the size of the aligned units that a power loss stores whole or not at all. */
@@ -81,10 +88,14 @@ public final class VolumeState {
     return atomicWriteBytes;
   }
 
-  public VolumeState withAtomicWriteBytes(int byteCount) {
-    return byteCount == atomicWriteBytes
-        ? this
-        : new VolumeState(journal, inodes, nextInodeId, lineageHash, isDamaged, byteCount);
+  /** Returns whether a crash may damage the synced bytes of the file at {@code path}. */
+  public boolean isDamageable(String path) {
+    return damageFilter.test(path);
+  }
+
+  public VolumeState withCrashSettings(int newAtomicWriteBytes, Predicate<String> newDamageFilter) {
+    return new VolumeState(
+        journal, inodes, nextInodeId, lineageHash, isDamaged, newAtomicWriteBytes, newDamageFilter);
   }
 
   public long getLineageHash() {

@@ -1,0 +1,35 @@
+package io.crashpoint.simulator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.simulator.fake.FakeRuns;
+import java.lang.ref.Reference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class EndedIncarnationTest {
+  private static final int RESTART_COUNT = 20;
+
+  @Test
+  void pendingTimerDoesNotKeepAnEndedIncarnationReachable() {
+    List<Reference<Object>> environments = new ArrayList<>();
+    AtomicLong reachableCount = new AtomicLong(-1);
+
+    FakeRuns.runScript(
+        "steps: [{write: 1}" + ", {crash: A}, {write: 1}".repeat(RESTART_COUNT) + "]",
+        environment -> {
+          environment.getProtocolExecutor().schedule(environment::getNodeId, 3_600_000);
+          if (environments.size() == RESTART_COUNT) {
+            System.gc();
+            reachableCount.set(environments.stream().filter(each -> !each.refersTo(null)).count());
+          }
+          environments.add(new WeakReference<>(environment));
+        });
+
+    // Short timeouts of the clients may still refer to the latest ones.
+    assertThat(reachableCount.get()).isBetween(0L, 2L);
+  }
+}
