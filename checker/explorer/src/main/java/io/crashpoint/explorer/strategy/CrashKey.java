@@ -1,8 +1,6 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.model.claim.Vote;
-import io.crashpoint.model.state.Entry;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.simulator.application.WorkloadObligation;
@@ -18,9 +16,7 @@ record CrashKey(Disk disk, Promises promises) {
 
   record Promises(
       int node,
-      Entry requiredDurable,
-      Entry acknowledged,
-      Vote vote,
+      RecoveryObligation.LowerBounds bounds,
       WorkloadObligation workload,
       List<ExpectedReplica> replicas,
       List<Promises> groups) {
@@ -31,19 +27,20 @@ record CrashKey(Disk disk, Promises promises) {
               ? List.of()
               : host.groups().stream()
                   .sorted(Comparator.comparingInt(HostObligation.Group::number))
-                  .map(group -> create(point, group.obligation(), List.of()))
+                  .map(group -> create(point, group.obligation(), group.workload(), List.of()))
                   .toList();
-      return create(point, point.obligation(), groups);
+      return create(point, point.obligation(), point.workload(), groups);
     }
 
     private static Promises create(
-        CapturedCrashPoint point, RecoveryObligation obligation, List<Promises> groups) {
+        CapturedCrashPoint point,
+        RecoveryObligation obligation,
+        WorkloadObligation workload,
+        List<Promises> groups) {
       return new Promises(
           obligation.node,
-          obligation.requiredDurable,
-          obligation.acknowledged,
-          obligation.vote,
-          point.workload(),
+          obligation.getLowerBounds(),
+          workload,
           point.nextSetup().replicas(),
           groups);
     }

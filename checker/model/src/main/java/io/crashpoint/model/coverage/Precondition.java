@@ -70,6 +70,7 @@ public enum Precondition {
   WORKLOAD_QUERY(Rule.WRONG_WORKLOAD_RESULT, "a result of a workload's query"),
   WORKLOAD_RETRY(Rule.WRONG_WORKLOAD_RESULT, "a second copy of an exactly-once command"),
   WORKLOAD_INVARIANTS(Rule.WORKLOAD_INVARIANT, "a workload's check of its invariants"),
+  WORKLOAD_CLIENT_RESULT(Rule.WORKLOAD_INVARIANT, "a result that a workload's client received"),
   INPUT_IN_RECOVERY(
       Rule.ACTIVE_BEFORE_RECOVERY, "a message or a client call for a node in recovery"),
   FINAL_WRITE(Rule.NO_PROGRESS, "a write after the last fault"),

@@ -154,6 +154,7 @@ final class ApplyRules {
     if (node.phase != NodeState.Phase.SERVING) {
       return;
     }
+    node.apply.installIndex = Math.max(node.apply.installIndex, state.lastCommandIndex());
     node.configuration = history.getConfiguration(state.lastCommandIndex()).getValue();
     model.recordPrecondition(Precondition.RESTORE);
     if (!history.isSaved(state)) {

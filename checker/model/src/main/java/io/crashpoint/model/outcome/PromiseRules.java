@@ -89,7 +89,10 @@ final class PromiseRules {
 
   /** A later leader may replace every acknowledged entry that was not saved before its term. */
   void recordReceived(NodeState node, int sender, Message message) {
-    node.apply.installing |= message.kind() == Message.Kind.SNAPSHOT_CHUNK;
+    if (message.kind() == Message.Kind.SNAPSHOT_CHUNK) {
+      node.apply.installing = true;
+      node.apply.installIndex = Math.max(node.apply.installIndex, message.index());
+    }
     switch (message.kind()) {
       case PRE_VOTE_REQUEST, PRE_VOTE_RESPONSE, VOTE_REQUEST -> {}
       case VOTE_RESPONSE -> {

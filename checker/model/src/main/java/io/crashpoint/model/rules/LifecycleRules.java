@@ -203,7 +203,19 @@ public final class LifecycleRules {
       return;
     }
 
-    model.rejectEvent(node, subCase, subCase.getId() + ": " + failure.reason());
+    model.rejectEvent(
+        node,
+        new Defect(subCase, subCase.getId() + ": " + failure.reason()),
+        compareData(failure, Comparison.UNKNOWN),
+        Comparison.UNKNOWN);
+  }
+
+  /** Of all failures, only a workload's divergence shows that the data is wrong. */
+  private static Comparison compareData(Event.Failed failure, Comparison otherwise) {
+    return failure.kind() == Event.FailureKind.DIVERGED
+        ? Comparison.createIncorrect(
+            "the state of a replay of the committed commands", failure.reason())
+        : otherwise;
   }
 
   public static Violation createRecoveryFailure(
@@ -213,10 +225,12 @@ public final class LifecycleRules {
     return new Defect(subCase, subCase.getId() + " during recovery: " + failure.reason())
         .createViolation(
             obligation,
-            new Comparison(
-                Answer.UNKNOWN,
-                RecoveryRules.formatExpectedData(obligation.requiredDurable),
-                "none recovered"),
+            compareData(
+                failure,
+                new Comparison(
+                    Answer.UNKNOWN,
+                    RecoveryRules.formatExpectedData(obligation.requiredDurable),
+                    "none recovered")),
             new Comparison(
                 Answer.UNKNOWN,
                 requiredDurable == null ? "" : requiredDurable.configuration().toString(),

@@ -7,6 +7,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The bounds on what a node may recover if it crashes at one instant. Immutable. */
 public final class RecoveryObligation {
+  /** All that a recovery must keep, at any claim level. Equal bounds accept the same losses. */
+  public record LowerBounds(
+      Entry requiredDurable,
+      Entry acknowledged,
+      Vote vote,
+      Acknowledgement acknowledgement,
+      long acknowledgedSnapshotIndex) {}
+
   public final int node;
   public final int incarnation;
   public final long sequence;
@@ -77,6 +85,11 @@ public final class RecoveryObligation {
     durable = state.log.durable;
     snapshot = state.log.snapshot;
     lastInstall = state.log.lastInstall;
+  }
+
+  public LowerBounds getLowerBounds() {
+    return new LowerBounds(
+        requiredDurable, acknowledged, vote, acknowledgement, acknowledgedSnapshotIndex);
   }
 
   /** Returns whether the node may have held {@code entry} in its log or in a snapshot. */

@@ -47,7 +47,7 @@ final class RequiredDeclarations {
       case CLIENT_READ, FINAL_CLIENT_READS -> target.hasClients();
       case BARE_MAJORITY, SERVICE_BY_EVERY_VOTER -> profile.claimLevel() == ClaimLevel.CLIENTS;
       case WORKLOAD_REPLAY, WORKLOAD_INVARIANTS -> !workloads.isEmpty();
-      case WORKLOAD_RESULT, WORKLOAD_QUERY, WORKLOAD_RETRY ->
+      case WORKLOAD_RESULT, WORKLOAD_QUERY, WORKLOAD_RETRY, WORKLOAD_CLIENT_RESULT ->
           workloads.stream().anyMatch(ServiceWorkload.class::isInstance);
       case RESTORED_CLUSTER,
           RESTORED_VOTERS,

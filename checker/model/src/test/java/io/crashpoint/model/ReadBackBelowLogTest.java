@@ -1,0 +1,172 @@
+package io.crashpoint.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crashpoint.model.validation.TraceValidator;
+import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
+import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.Event;
+import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.ProtocolProfile;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
+import io.crashpoint.trace.StateDigest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leads term 3, and has applied the commands 1 to 4 at those indexes. B then recovers. */
+class ReadBackBelowLogTest {
+  private static final int A = 0;
+  private static final int B = 1;
+  private static final Configuration VOTERS = new Configuration(0b111, 0, 0);
+  private static final Configuration ABANDONED_VOTERS = new Configuration(0b1111, 0, 0);
+  private static final long UNSAVED_COMMAND = 9;
+
+  private final TraceValidator validator =
+      new TraceValidator(
+          ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES), VOTERS, true);
+  private final long[] sequences = new long[2];
+  private final List<StateDigest> states = new ArrayList<>(List.of(StateDigest.EMPTY));
+
+  @BeforeEach
+  void applyCommands() {
+    for (int node : List.of(A, B)) {
+      recordEvent(node, new Event.Started(Event.DiskOrigin.RETAINED));
+      recordEvent(
+          node,
+          new Event.Recovered(
+              new RecoveredState(
+                  0, NodeSet.NO_NODE, null, 1, List.of(), 0, 0, 0, VOTERS, StateDigest.EMPTY)));
+    }
+    recordEvent(A, new Event.BecameLeader(3));
+    recordEvent(A, new Event.ClientCalled(UNSAVED_COMMAND, UNSAVED_COMMAND));
+    for (int index = 1; index <= 4; index++) {
+      long digest = Digests.extendState(states.get(index - 1).digest(), index);
+      recordEvent(A, new Event.ClientCalled(index, index));
+      recordEvent(A, new Event.Applied(index, index, digest));
+      states.add(new StateDigest(index, digest, true));
+    }
+  }
+
+  @Test
+  void coherentHistoryIsCorrect() {
+    RecoveryCheck check = checkRecovery(2, 2, states.get(2), VOTERS, new LogEntry(3, 3, 3, null));
+
+    assertThat(check.violation()).isNull();
+    assertThat(List.of(check.data(), check.voters())).containsOnly(Answer.CORRECT);
+  }
+
+  @Test
+  void suffixOfAnEarlierTermHasIncorrectDataAndVoters() {
+    RecoveryCheck check =
+        checkRecovery(
+            4, 4, states.get(4), ABANDONED_VOTERS, new LogEntry(5, 2, 0, ABANDONED_VOTERS));
+
+    assertIncorrect(check, "log-conflicts-with-snapshot");
+    assertThat(check.voters()).isEqualTo(Answer.INCORRECT);
+  }
+
+  @Test
+  void termMayNotFallWithinTheLog() {
+    assertIncorrect(
+        checkRecovery(
+            4, 4, states.get(4), VOTERS, new LogEntry(5, 3, 0, null), new LogEntry(6, 2, 0, null)),
+        "two-histories-joined");
+  }
+
+  @Test
+  void unsavedEntryMayNotPrecedeAnEntryOfALeaderThatHeldTheSavedOne() {
+    assertIncorrect(
+        checkRecovery(
+            2,
+            2,
+            states.get(2),
+            VOTERS,
+            new LogEntry(3, 3, UNSAVED_COMMAND, null),
+            new LogEntry(4, 3, 4, null)),
+        "two-histories-joined");
+  }
+
+  @Test
+  void newContentUnderOldMetadataIsIncorrect() {
+    assertIncorrect(
+        checkRecovery(1, 1, states.get(4), VOTERS, new LogEntry(2, 3, 2, null)),
+        "state-ahead-of-history");
+  }
+
+  @Test
+  void commitIndexMayNotExceedTheHistory() {
+    assertIncorrect(checkRecovery(2, 3, states.get(2), VOTERS), "commit-beyond-history");
+  }
+
+  @Test
+  void stateBeyondEveryAppliedCommandMustFollowFromTheLog() {
+    LogEntry entry = new LogEntry(5, 3, UNSAVED_COMMAND, null);
+    long digest = Digests.extendState(states.get(4).digest(), UNSAVED_COMMAND);
+
+    assertThat(checkRecovery(4, 5, new StateDigest(5, digest, true), VOTERS, entry).violation())
+        .isNull();
+    assertIncorrect(
+        checkRecovery(4, 5, new StateDigest(5, digest + 1, true), VOTERS, entry), "state-differs");
+  }
+
+  @Test
+  void unsavedEntryBelowTheSnapshotIsUnknown() {
+    RecoveryCheck check =
+        checkRecovery(2, 2, states.get(2), VOTERS, new LogEntry(2, 2, UNSAVED_COMMAND, null));
+
+    assertThat(check.violation()).isNull();
+    assertThat(check.data()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void restoredSnapshotIsTheInstalledHistory() {
+    recordEvent(B, new Event.SnapshotRestored(states.get(4), 1));
+
+    assertThat(checkRecovery(4, 4, states.get(4), VOTERS).installedHistory()).isTrue();
+    assertThat(checkRecovery(2, 2, states.get(2), VOTERS).installedHistory()).isFalse();
+  }
+
+  @Test
+  void divergedWorkloadHasIncorrectData() {
+    recordEvent(B, new Event.Failed(Event.FailureKind.DIVERGED, "another digest", false));
+
+    assertThat(validator.getFirstViolation().data()).isEqualTo(Answer.INCORRECT);
+  }
+
+  private void recordEvent(int node, Event event) {
+    validator.accept(node, 1, sequences[node]++, event);
+  }
+
+  private RecoveryCheck checkRecovery(
+      long snapshotIndex,
+      long commitIndex,
+      StateDigest state,
+      Configuration voters,
+      LogEntry... entries) {
+    LogEntry last =
+        entries.length == 0 ? new LogEntry(snapshotIndex, 3, 0, null) : entries[entries.length - 1];
+    return validator.checkRecovery(
+        validator.captureObligation(B),
+        new RecoveredState(
+            3,
+            NodeSet.NO_NODE,
+            new SnapshotMetadata(snapshotIndex, 3, VOTERS),
+            snapshotIndex + 1,
+            List.of(entries),
+            last.index(),
+            last.term(),
+            commitIndex,
+            voters,
+            state));
+  }
+
+  private static void assertIncorrect(RecoveryCheck check, String cause) {
+    assertThat(check.data()).isEqualTo(Answer.INCORRECT);
+    assertThat(check.violation().cause()).isEqualTo(cause);
+  }
+}
