@@ -6,6 +6,7 @@ import io.crashpoint.target.internal.SnapshotPayload;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.StateDigest;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class KeyValueStateMachine {
   private static final byte[] ABSENT = new byte[0];
+  private static final int QUERY_RESULT_BYTES = 2 * Long.BYTES + 1;
 
   private final long snapshotBytes;
   private final Consumer<Event> recorder;
@@ -104,6 +106,27 @@ public final class KeyValueStateMachine {
   public synchronized byte @Nullable [] getValue(String key) {
     callListener.accept(StateMachineCall.QUERY);
     return values.get(key);
+  }
+
+  /** Returns the result of a read: the encoded {@link #getDigest}. */
+  public synchronized byte[] executeQuery() {
+    callListener.accept(StateMachineCall.QUERY);
+    return ByteBuffer.allocate(QUERY_RESULT_BYTES)
+        .putLong(digest.lastCommandIndex())
+        .putLong(digest.digest())
+        .put((byte) (digest.intact() ? 1 : 0))
+        .array();
+  }
+
+  /**
+   * Decodes a {@code result} of {@link #executeQuery}. Bytes of another length are no intact state.
+   */
+  public static StateDigest decodeQueryResult(byte[] result) {
+    if (result.length != QUERY_RESULT_BYTES) {
+      return new StateDigest(0, Digests.EMPTY_STATE, false);
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(result);
+    return new StateDigest(buffer.getLong(), buffer.getLong(), buffer.get() == 1);
   }
 
   /** Passes each key and its value, which must not be modified, to {@code action}. */

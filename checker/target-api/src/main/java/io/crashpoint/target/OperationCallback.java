@@ -7,6 +7,14 @@ public interface OperationCallback {
   /** The operation succeeded; for a command, {@code index} is its entry's index. */
   void onSuccess(long index);
 
+  /**
+   * A read succeeded, and the library has returned {@code result}, which {@link
+   * KeyValueStateMachine#executeQuery} computed. It replaces {@link #onSuccess}.
+   */
+  default void onQueryResult(byte[] result) {
+    onSuccess(0);
+  }
+
   /** The operation was refused, or its outcome is unknown. */
   void onFailure();
 
@@ -22,6 +30,19 @@ public interface OperationCallback {
         (value, failure) -> {
           if (failure == null) {
             onSuccess(value);
+          } else {
+            onFailure();
+          }
+        });
+  }
+
+  /** Reports the outcome of a read when {@code result} completes. */
+  @SuppressWarnings("FutureReturnValueIgnored") // Both outcomes reach this callback.
+  default void reportQueryOutcome(CompletionStage<byte[]> result) {
+    result.whenComplete(
+        (value, failure) -> {
+          if (failure == null) {
+            onQueryResult(value);
           } else {
             onFailure();
           }

@@ -4,7 +4,7 @@ package io.crashpoint.target;
 public enum StateMachineCall {
   /** {@link KeyValueStateMachine#applyCommand}. */
   APPLY,
-  /** {@link KeyValueStateMachine#getValue}. */
+  /** {@link KeyValueStateMachine#executeQuery} and {@link KeyValueStateMachine#getValue}. */
   QUERY,
   /** {@link KeyValueStateMachine#captureSnapshot()}. */
   CAPTURE,

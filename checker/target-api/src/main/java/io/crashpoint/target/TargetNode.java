@@ -18,8 +18,10 @@ public interface TargetNode extends MessageReceiver, MembershipOperations, Clean
   void proposeCommand(byte[] command, OperationCallback callback);
 
   /**
-   * Starts a linearizable read; {@code callback} succeeds, with any index, when the state machine
-   * may be read.
+   * Starts a linearizable read. If the library executes queries, the query calls {@link
+   * KeyValueStateMachine#executeQuery}, and the library's result goes to {@link
+   * OperationCallback#onQueryResult}. If it only grants a read, {@code callback} succeeds, with any
+   * index, when the state machine may be read.
    */
   default void requestRead(OperationCallback callback) {
     callback.onFailure();

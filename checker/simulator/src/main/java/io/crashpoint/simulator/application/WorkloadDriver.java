@@ -17,6 +17,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,6 +40,9 @@ public final class WorkloadDriver implements AttachedState {
     void run(WorkloadState current) throws IOException;
   }
 
+  private record PendingQuery(long callId, Bytes query, long minimumIndex) {}
+
+  private final List<PendingQuery> pendingQueries = new ArrayList<>();
   private final Consumer<Observation> observer;
   private final Consumer<Throwable> failureHandler;
   private final LongSupplier diskId;
@@ -110,20 +116,30 @@ public final class WorkloadDriver implements AttachedState {
         });
   }
 
-  /** Answers {@code query} if the state is open, has {@code minimumIndex} and no store ahead. */
+  /** Answers {@code query} once the state has {@code minimumIndex} and no store ahead. */
   public void executeQuery(long callId, Bytes query, long minimumIndex) {
     if (closed) {
       return;
     }
     callExclusively(
         current -> {
-          long index = current.getAppliedIndex();
-          if (index >= minimumIndex && !storeAhead && current instanceof ServiceState service) {
-            Bytes result = new Bytes(service.executeQuery(query.toArray()));
-            observer.accept(new Observation.QueryAnswered(callId, index, result));
+          pendingQueries.add(new PendingQuery(callId, query, minimumIndex));
+          if (!storeAhead && current instanceof ServiceState service) {
+            executePendingQueries(service, current.getAppliedIndex());
             observeGoals(current);
           }
         });
+  }
+
+  private void executePendingQueries(ServiceState service, long index) throws IOException {
+    for (Iterator<PendingQuery> iterator = pendingQueries.iterator(); iterator.hasNext(); ) {
+      PendingQuery pending = iterator.next();
+      if (index >= pending.minimumIndex()) {
+        iterator.remove();
+        Bytes result = new Bytes(service.executeQuery(pending.query().toArray()));
+        observer.accept(new Observation.QueryAnswered(pending.callId(), index, result));
+      }
+    }
   }
 
   /** Executes {@code query} after a later apply or restore that has {@code minimumIndex}. */
@@ -245,6 +261,7 @@ public final class WorkloadDriver implements AttachedState {
         observer.accept(new Observation.InvariantViolated(error));
       }
       if (current instanceof ServiceState service) {
+        executePendingQueries(service, index);
         executeRepeatedQueries(service, index, operation == Operation.RESTORE);
       }
     }

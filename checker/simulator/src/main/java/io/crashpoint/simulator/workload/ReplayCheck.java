@@ -115,6 +115,9 @@ public final class ReplayCheck implements WorkloadMonitor {
         checkObservation(check);
       }
     }
+    if (clients != null) {
+      clients.deliverCommandResults();
+    }
   }
 
   private void replayCommand(ClusterNode node, CommandGiven given) {

@@ -65,6 +65,9 @@ final class ServiceClients {
 
   private record Attempt(Session session, Request request) {}
 
+  /** The success of a command at {@code index}, which {@code node} has reported. */
+  private record Acknowledgement(ClusterNode node, long callId, long index) {}
+
   private final RunContext context;
   private final ServiceWorkload workload;
   private final ReplayCheck check;
@@ -77,6 +80,11 @@ final class ServiceClients {
   private final NavigableMap<Long, Attempt> openCommandsByCallId = new TreeMap<>();
 
   private final NavigableMap<Long, Attempt> openQueriesByCallId = new TreeMap<>();
+
+  /** Those whose command the replay has not applied yet, since a library may reply before that. */
+  private final List<Acknowledgement> pendingAcknowledgements = new ArrayList<>();
+
+  private final long clientIdBase;
   private long sessionCount;
 
   ServiceClients(
@@ -84,7 +92,9 @@ final class ServiceClients {
       ServiceWorkload workload,
       ReplayCheck check,
       ReplayHistory history,
-      RandomStream random) {
+      RandomStream random,
+      int groupId) {
+    clientIdBase = (long) groupId << Integer.SIZE;
     this.context = context;
     this.workload = workload;
     this.check = check;
@@ -148,7 +158,7 @@ final class ServiceClients {
   }
 
   private Session createSession() {
-    return new Session(workload.createClient(++sessionCount));
+    return new Session(workload.createClient(clientIdBase + ++sessionCount));
   }
 
   private void openAttempt(Map<Long, Attempt> attempts, long callId, Attempt attempt) {
@@ -183,7 +193,8 @@ final class ServiceClients {
             0,
             () -> {
               if (openCommandsByCallId.containsKey(callId)) {
-                deliverCommandResult(node, callId, index);
+                pendingAcknowledgements.add(new Acknowledgement(node, callId, index));
+                check.runPendingChecks();
               }
               Bytes query = findQuery(callId);
               if (query != null && replica.isAlive()) {
@@ -218,12 +229,22 @@ final class ServiceClients {
     }
   }
 
-  /** The reply is lost if the library acknowledges before any node applies. */
-  private void deliverCommandResult(ClusterNode node, long callId, long index) {
-    check.runPendingChecks();
+  /** Delivers the result of each acknowledged command that the replay has applied. */
+  void deliverCommandResults() {
+    pendingAcknowledgements.removeIf(
+        pending -> !openCommandsByCallId.containsKey(pending.callId()));
+    for (Acknowledgement pending : List.copyOf(pendingAcknowledgements)) {
+      Bytes result = history.findResult(pending.index());
+      if (result != null || !check.isEnabled()) {
+        deliverCommandResult(pending.node(), pending.callId(), pending.index(), result);
+      }
+    }
+  }
+
+  private void deliverCommandResult(
+      ClusterNode node, long callId, long index, @Nullable Bytes result) {
     Attempt attempt = openCommandsByCallId.get(callId);
     closeAttempt(openCommandsByCallId, callId);
-    Bytes result = history.findResult(index);
     if (attempt == null || result == null || !check.isEnabled()) {
       return;
     }
@@ -253,6 +274,7 @@ final class ServiceClients {
 
   private void deliverResult(ClusterNode node, Attempt attempt, Bytes result) {
     ServiceClient client = attempt.session().client;
+    check.recordPrecondition(Precondition.WORKLOAD_CLIENT_RESULT);
     try {
       client.handleResult(attempt.request().bytes.toArray(), result.toArray());
     } catch (AssertionError error) {

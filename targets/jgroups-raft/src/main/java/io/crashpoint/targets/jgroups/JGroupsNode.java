@@ -128,13 +128,11 @@ final class JGroupsNode implements TargetNode {
             .thenApply(index -> ByteBuffer.wrap(index).getLong()));
   }
 
-  /** A redirected read would be answered from the state of another node. */
   @Override
   public void requestRead(OperationCallback callback) {
     byte[] command = Util.stringToBytes(ObservedRaft.READ_COMMAND);
-    callback.reportOutcome(
-        callLeader("getAsync", raft, () -> raft.getAsync(command, 0, command.length))
-            .thenApply(reply -> 0L));
+    callback.reportQueryOutcome(
+        callLeader("getAsync", raft, () -> raft.getAsync(command, 0, command.length)));
   }
 
   /** The library queues changes, so the next is requested only when the last has ended. */

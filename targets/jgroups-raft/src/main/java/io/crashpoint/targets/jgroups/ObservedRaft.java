@@ -181,10 +181,11 @@ final class ObservedRaft extends RAFT implements StateMachine {
   @Override
   public byte[] apply(byte[] data, int offset, int length, boolean serializeResponse) {
     byte[] command = Arrays.copyOfRange(data, offset, offset + length);
-    if (!Arrays.equals(command, Util.stringToBytes(READ_COMMAND))) {
-      commandApplied = true;
-      values.applyCommand(applyingIndex, command);
+    if (Arrays.equals(command, Util.stringToBytes(READ_COMMAND))) {
+      return values.executeQuery();
     }
+    commandApplied = true;
+    values.applyCommand(applyingIndex, command);
     return ByteBuffer.allocate(Long.BYTES).putLong(applyingIndex).array();
   }
 

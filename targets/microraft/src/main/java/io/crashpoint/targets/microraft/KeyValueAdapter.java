@@ -8,10 +8,15 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Presents the harness's state machine to the library. Every operation is a byte array. */
+/**
+ * Presents the harness's state machine to the library. Every replicated operation is a byte array.
+ */
 final class KeyValueAdapter implements StateMachine {
-  /** The operation of a read, and of a leader's first entry. */
-  static final byte[] NO_OP = new byte[0];
+  /** The operation of a read. */
+  static final Object QUERY = new Object();
+
+  /** The operation of a leader's first entry. */
+  private static final byte[] NO_OP = new byte[0];
 
   private final KeyValueStateMachine stateMachine;
   private final ClaimReporter reporter;
@@ -26,6 +31,9 @@ final class KeyValueAdapter implements StateMachine {
   @Override
   public Object runOperation(long commitIndex, Object operation) {
     reporter.reportChanges();
+    if (operation.equals(QUERY)) {
+      return stateMachine.executeQuery();
+    }
     byte[] command = (byte[]) operation;
     return command.length == 0 || stateMachine.applyCommand(commitIndex, command);
   }

@@ -135,15 +135,15 @@ final class MicroRaftNode implements TargetNode {
 
   @Override
   public void requestRead(OperationCallback callback) {
-    callback.reportOutcome(
+    callback.reportQueryOutcome(
         reportRequest(
                 "query",
-                node.query(
-                    KeyValueAdapter.NO_OP,
+                node.<byte[]>query(
+                    KeyValueAdapter.QUERY,
                     QueryPolicy.LINEARIZABLE,
                     Optional.empty(),
                     Optional.empty()))
-            .thenApply(Ordered::getCommitIndex));
+            .thenApply(Ordered::getResult));
   }
 
   /** Promotes learners; then adds voters; then removes voters. */

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Forwards the harness's calls to a {@link RaftNode}. */
 final class RaftTargetNode implements TargetNode {
-  private static final byte[] EMPTY_QUERY = new byte[0];
 
   private final RaftNode node;
   private final ObservingListener raftListener;
@@ -73,10 +72,10 @@ final class RaftTargetNode implements TargetNode {
   public void requestRead(OperationCallback callback) {
     reportRequest(
         "executeQuery",
-        node.executeQuery(EMPTY_QUERY),
-        (value, failure) -> {
-          if (failure == null) {
-            callback.onSuccess(0);
+        node.executeQuery(KeyValueAdapter.STATE_QUERY.clone()),
+        (result, failure) -> {
+          if (result != null) {
+            callback.onQueryResult(result);
           } else {
             callback.onFailure();
           }

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.RaftClientRequestProto.TypeCase;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -295,10 +296,12 @@ final class RatisNode implements TargetNode {
             () -> server.submitClientRequestAsync(request))
         .whenComplete(
             (reply, failure) -> {
-              if (failure == null && reply.isSuccess()) {
-                callback.onSuccess(reply.getLogIndex() + 1);
-              } else {
+              if (failure != null || !reply.isSuccess()) {
                 callback.onFailure();
+              } else if (type.is(TypeCase.READ)) {
+                callback.onQueryResult(reply.getMessage().getContent().toByteArray());
+              } else {
+                callback.onSuccess(reply.getLogIndex() + 1);
               }
             });
   }
