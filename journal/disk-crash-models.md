@@ -24,7 +24,7 @@ capped at 256 operations. The cap can only remove states, so it cannot cause a f
 The starting rule put size changes in the journal when they are issued. Row 9 refutes that: write, rename, directory
 sync leaves an empty file, although the append came before a committed rename. With delayed allocation the size is
 journaled at write-back. So an append may be lost while later operations survive, but it cannot survive without the
-earlier ones, and its sync commits the whole journal (row 6).
+earlier ones, and its sync commits those (row 6).
 
 We treat a write into a hole the same way, because it also allocates. This was reasoned, not measured. It means that
 under `linux` a sparse preallocated log hides a missing directory sync, while a log preallocated with zeros exposes it
@@ -37,6 +37,22 @@ under `linux` a sparse preallocated log hides a missing directory sync, while a 
 | Lose them all | Misses new records followed by the old tail, the classic truncate-then-append bug |
 | Let them land anywhere | A file rewritten with `O_TRUNC` could mix old and new bytes, though the new bytes go to new blocks |
 | Let them land only in blocks that the truncation keeps | Chosen for the ordered models; `portable` uses the second |
+
+## States inside a sync
+
+A sync writes a file's pages, and then commits the journal. `checker/disk/measure-ext4` stops between the two with `sync_file_range`,
+for seeded programs, and `RecordedStatesTest` requires that `linux` leaves each recorded state. XFS and mapped files were not measured in this way.
+
+| State | Loss |
+|---|---|
+| New bytes in the old size | `old-size` |
+| The old size, with the zeros that a truncation wrote into its block | `zeroed-truncation` |
+| Those with a shorter journal, in several files, or with a size whose blocks are not allocated yet | `random-commit` |
+| A rename that follows an append is lost after the file's `fdatasync`, since an earlier commit had the new size | Any loss of the journal |
+
+These are new kinds, because a change of `random` or `metadata` would give stored findings other disks. Probes and sweeps list
+them wherever they can differ from the other kinds. Part of a truncation's zeros is a torn page, which is not listed: a finding would then
+claim to need one, although the whole page shows it too.
 
 ## Dependencies under `portable`
 

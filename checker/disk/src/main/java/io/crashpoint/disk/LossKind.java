@@ -3,10 +3,11 @@ package io.crashpoint.disk;
 import java.util.Locale;
 
 /**
- * A class of loss. "Operations" are unsynced creations, renames, deletions and truncations, oldest
- * first; "data" is unsynced writes. Whatever a kind does not mention is kept, as far as the model
- * allows. For kinds that select a file, {@code parameter % fileCount} is the index among the files
- * with unsynced writes, sorted by path, and {@code parameter / fileCount} selects a write or a cut.
+ * A class of loss. "Operations" are unsynced creations, renames, deletions, truncations and
+ * extensions, oldest first; "data" is unsynced writes. Whatever a kind does not mention is kept, as
+ * far as the model allows. For kinds that select a file, {@code parameter % fileCount} is the index
+ * among the files with unsynced writes, sorted by path, and {@code parameter / fileCount} selects a
+ * write or a cut.
  */
 public enum LossKind {
   /** Nothing is lost. */
@@ -49,8 +50,23 @@ public enum LossKind {
   FLIP_BIT,
   /** One synced sector is zeroed under {@link DiskModel#CORRUPT}. */
   ZERO_SECTOR,
-  /** A combination of the other kinds, with {@code parameter} as its seed. */
-  RANDOM;
+  /** A combination of the kinds above, with {@code parameter} as its seed. */
+  RANDOM,
+  /**
+   * From one write on, a file's writes are kept only in the bytes that it already has, as between
+   * the write-back of a sync and its journal commit.
+   */
+  OLD_SIZE,
+  /**
+   * One truncation inside a block is lost, but the zeros that it wrote to the rest of that block
+   * are kept. {@code parameter / truncationCount} selects all of those zeros, or a part.
+   */
+  ZEROED_TRUNCATION,
+  /**
+   * The journal, and each file's size, allocation and write-back, end at independent points, with
+   * {@code parameter} as the seed.
+   */
+  RANDOM_COMMIT;
 
   /** Returns the name used in text, such as {@code journal-prefix}. */
   public String getLabel() {

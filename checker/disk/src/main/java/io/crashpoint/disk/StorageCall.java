@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *     LINK}
  * @param offset the file offset of a {@code READ} or {@code WRITE}, the new size of a {@code
  *     TRUNCATE}, otherwise 0
- * @param length the requested byte count of a {@code READ} or {@code WRITE}, otherwise 0
+ * @param length the requested byte count of a {@code READ} or {@code WRITE}, the number of bytes by
+ *     which a {@code TRUNCATE} extends its file, otherwise 0
  * @param needsSpace whether a full disk can fail the call; false for a write that starts in
  *     allocated bytes
  */
@@ -25,5 +26,10 @@ public record StorageCall(
   public StorageCall(
       CallKind kind, String path, @Nullable String targetPath, long offset, long length) {
     this(kind, path, targetPath, offset, length, kind.canNeedSpace());
+  }
+
+  /** Returns whether this is a {@code TRUNCATE} that makes its file shorter. */
+  public boolean shortensFile() {
+    return kind == CallKind.TRUNCATE && length == 0;
   }
 }

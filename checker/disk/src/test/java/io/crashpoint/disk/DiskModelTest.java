@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -91,6 +92,99 @@ class DiskModelTest {
 
     assertThat(disk.collectListedOutcomes(DiskModel.LINUX))
         .contains("f=a*9000", "f=a*100", "f=a*100+b*4900", "f=a*100+b*3996+a*4904");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LINUX", "PORTABLE", "TORN", "CORRUPT"})
+  void lostTruncationMayLeaveTheZerosOfItsBlock(DiskModel model) throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a*9000").runScript("truncate f 100");
+
+    assertThat(disk.collectListedOutcomes(model))
+        .containsOnly("f=a*9000", "f=a*100", "f=a*100+0*3996+a*4904");
+    assertThat(disk.collectAllOutcomes(model))
+        .contains("f=a*100+0*412+a*8488", "f=a*512+0*3584+a*4904");
+    assertThat(disk.runScript("append f b*10").collectListedOutcomes(model))
+        .contains("f=a*100+b*10+0*3986+a*4904");
+  }
+
+  @Test
+  void truncationAtABlockBoundaryWritesNoZeros() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a*9000").runScript("truncate f 4096");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("f=a*9000", "f=a*4096");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LINUX", "PORTABLE", "TORN", "CORRUPT"})
+  void rewriteMayKeepTheOldSize(DiskModel model) throws IOException {
+    assertThat(
+            TestDisk.createDurable("append f 9.")
+                .runScript("write f 0 12.")
+                .collectListedOutcomes(model))
+        .contains("f=9.", "f=12", "f=12.");
+    assertThat(
+            TestDisk.createDurable("append f 1a")
+                .runScript("append f b; write f 0 2")
+                .collectListedOutcomes(model))
+        .contains("f=2a");
+  }
+
+  @Test
+  void extensionIsAJournalEntry() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f a").runScript("extend f 9000");
+    assertThat(disk.listMutations()).containsExactly("TRUNCATE f");
+    assertThat(disk.disk.captureState().describeLoss(DiskModel.LINUX, Loss.ALL))
+        .contains("lost: extension of f to 9000 bytes");
+
+    disk.runScript("rename f g; fsync .");
+
+    assertThat(disk.collectAllOutcomes(DiskModel.LINUX)).containsOnly("g=a0*8999");
+    assertThat(disk.collectAllOutcomes(DiskModel.PORTABLE)).containsOnly("g=a", "g=a0*8999");
+    assertThat(disk.runScript("fdatasync g").collectAllOutcomes(DiskModel.PORTABLE))
+        .containsOnly("g=a0*8999");
+  }
+
+  @Test
+  void lostAllocationKeepsOnlyWritesToAllocatedBlocks() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append a x; append f a*4000; extend f 9000");
+    disk.runScript("unlink a; write f 4000 b*200; write f 4100 c");
+
+    assertThat(TestDisk.describeImage(disk.createImage(DiskModel.LINUX, Loss.parse("metadata"))))
+        .isEqualTo("a=x f=a*4000+b*96+0*4904");
+  }
+
+  @Test
+  void keptOperationDoesNotRestoreLostGrowth() throws IOException {
+    TestDisk disk =
+        TestDisk.createDurable("append a x; append f 9.").runScript("unlink a; write f 0 12.");
+    DiskState state = disk.disk.captureState();
+    Loss loss = Loss.parse("metadata");
+    List<LostEffect> effects = state.listLostEffects(DiskModel.LINUX, loss);
+
+    assertThat(effects).extracting(LostEffect::path).containsExactly("a", "f");
+    assertThat(
+            TestDisk.describeImage(state.createImage(DiskModel.LINUX, loss, effects.subList(0, 1))))
+        .isEqualTo("f=12");
+    assertThat(
+            TestDisk.describeImage(state.createImage(DiskModel.LINUX, loss, effects.subList(1, 2))))
+        .isEqualTo("f=12.");
+  }
+
+  @Test
+  void listsLostWritesOfAFileThatWasReplacedAgain() throws IOException {
+    TestDisk disk = TestDisk.createDurable("append f old");
+    DiskState state =
+        disk.runScript("append t 1; rename t f; append t 2; rename t f").disk.captureState();
+    List<LostEffect> effects = state.listLostEffects(DiskModel.LINUX, Loss.ALL);
+
+    assertThat(effects)
+        .filteredOn(effect -> effect.operation() == null)
+        .extracting(LostEffect::path)
+        .containsExactly("f", "f");
+    assertThat(
+            TestDisk.describeImage(
+                state.createImage(DiskModel.LINUX, Loss.ALL, effects.subList(0, 3))))
+        .isEqualTo("f=1");
   }
 
   @Test

@@ -77,6 +77,7 @@ final class TestDisk {
         case "append" -> channel.write(encodeText(words[2]), channel.size());
         case "write" -> channel.write(encodeText(words[3]), Long.parseLong(words[2]));
         case "truncate" -> channel.truncate(Long.parseLong(words[2]));
+        case "extend" -> ((DiskChannel) channel).extendTo(Long.parseLong(words[2]));
         default -> throw new IllegalArgumentException("Unknown command " + words[0]);
       }
     }

@@ -41,7 +41,7 @@ class WriteCallsTest {
     "useChannelWriter, 8192 8192 3616",
     "copyStream, 8192 8192 3616",
     "useChannelOfStream, 3",
-    "repeatMappedStores, 1 4096 4096 4096 4096 4096"
+    "repeatMappedStores, 4096 4096 4096 4096 4096"
   })
   void makesExpectedWrites(String methodName, String expectedLengths) {
     StringJoiner lengths = new StringJoiner(" ");

@@ -2,6 +2,7 @@ package io.crashpoint.triage.attribution;
 
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.Rule;
 import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.scenario.setting.ValueType;
@@ -307,7 +308,8 @@ final class CauseBuilder {
   }
 
   private static boolean removesData(NodeAction action) {
-    return action.isCall(CallKind.DELETE, CallKind.TRUNCATE);
+    StorageCall call = action.getCall();
+    return call != null && (call.kind() == CallKind.DELETE || call.shortensFile());
   }
 
   private static String getRuleId(Symptom symptom) {

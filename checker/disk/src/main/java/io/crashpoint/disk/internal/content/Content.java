@@ -111,6 +111,23 @@ public final class Content {
     return false;
   }
 
+  /** Returns the parts of the range that lie in file-system blocks with a written byte. */
+  public List<Range> listAllocatedRanges(long start, long end) {
+    List<Range> ranges = new ArrayList<>();
+    if (start < end) {
+      Range limits = new Range(start, end);
+      Range blocks = limits.widenToBlocks();
+      visitRange(
+          blocks.start(),
+          blocks.end(),
+          (extent, extentStart, extentEnd) -> {
+            Range part = new Range(extentStart, extentEnd).widenToBlocks().clipTo(limits);
+            Range.appendRange(ranges, part.start(), part.end());
+          });
+    }
+    return ranges;
+  }
+
   /** Returns a hash of the size and all bytes. */
   public long getHash() {
     if (hash == 0) {

@@ -1,9 +1,11 @@
 package io.crashpoint.disk.internal.crash;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.disk.LostEffect;
+import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Hashes;
 import io.crashpoint.disk.internal.content.Range;
 import io.crashpoint.disk.internal.state.Change;
@@ -47,7 +49,17 @@ final class CrashPlan {
   private final Journal journal;
   private final Map<Integer, FileLoss> fileLosses = new HashMap<>();
   private final FileLoss defaultFileLoss;
+
+  /** The oldest transaction that the loss drops, with which later allocations are lost. */
+  private final long firstLostTransaction;
+
+  /** The files whose writes {@link #keepEffect} has kept. */
+  private final BitSet syncedInodes = new BitSet();
+
   private @Nullable Damage damage;
+
+  /** The variant of {@link #findZeroedRange} for each truncation whose zeros are stored. */
+  private final Map<Long, Integer> zeroingVariantsByTransaction = new HashMap<>();
 
   CrashPlan(PendingWork work, Loss loss) {
     this.work = work;
@@ -66,6 +78,8 @@ final class CrashPlan {
       case DROP_OPERATION -> dropOperation(parameter);
       case KEEP_OPERATION -> keepOperation(parameter);
       case FLIP_BIT, ZERO_SECTOR -> damageFile(parameter, loss.kind() == LossKind.FLIP_BIT);
+      case ZEROED_TRUNCATION -> dropZeroingTruncation(parameter);
+      case RANDOM_COMMIT -> chooseCommitPoints(new Random(Hashes.combineHashes(parameter, 1)));
       case RANDOM -> chooseRandomly(new Random(Hashes.combineHashes(parameter, 0)));
       default -> {
         int fileCount = work.dirtyFiles.size();
@@ -76,6 +90,10 @@ final class CrashPlan {
         }
       }
     }
+    firstLostTransaction =
+        work.isJournalOrdered() && !droppedIndexes.isEmpty()
+            ? journal.getOperations().get(droppedIndexes.nextSetBit(0)).transaction()
+            : Long.MAX_VALUE;
   }
 
   /** Returns what this plan loses, oldest first. */
@@ -90,13 +108,14 @@ final class CrashPlan {
     Namespace recoveredNames = journal.createNamespace(droppedIndexes);
     for (InodeState file : work.state.getInodes()) {
       Change change = file.lastChange();
-      String path = journal.getCurrentNamespace().findPath(file.id());
-      path = path == null ? recoveredNames.findPath(file.id()) : path;
-      if (change != null
-          && change.writeCount > 0
-          && path != null
-          && !(getFileLoss(file.id()).equals(FileLoss.KEEP_ALL)
-              && canAllocateAfter(change.transaction))) {
+      if (change == null
+          || change.writeCount == 0
+          || (getFileLoss(file.id()).equals(FileLoss.KEEP_ALL)
+              && canAllocateAfter(file.id(), change.transaction))) {
+        continue;
+      }
+      String path = findPath(file.id(), recoveredNames);
+      if (path != null) {
         effectsByTransaction
             .computeIfAbsent(change.transaction, unused -> new ArrayList<>())
             .add(new LostEffect(null, path, file.id()));
@@ -112,6 +131,7 @@ final class CrashPlan {
     long transaction;
     if (effect.operation() == null) {
       fileLosses.put(effect.index(), FileLoss.KEEP_ALL);
+      syncedInodes.set(effect.index());
       transaction =
           Objects.requireNonNull(work.state.getInode(effect.index()).lastChange()).transaction;
     } else {
@@ -138,11 +158,92 @@ final class CrashPlan {
         .anyMatch(index -> journal.getOperations().get(index).transaction() == transaction);
   }
 
-  /** Returns whether a write issued after {@code transaction} can extend or allocate its file. */
-  boolean canAllocateAfter(long transaction) {
-    return !work.isJournalOrdered()
-        || droppedIndexes.isEmpty()
-        || transaction < journal.getOperations().get(droppedIndexes.nextSetBit(0)).transaction();
+  /**
+   * Returns whether a write to {@code inode} that was issued after {@code transaction} can extend
+   * it or fill a hole. Keeping an operation does not change that, since it syncs no data.
+   */
+  boolean canAllocateAfter(int inode, long transaction) {
+    return transaction < firstLostTransaction || syncedInodes.get(inode);
+  }
+
+  /**
+   * Returns the zeros that the dropped {@code truncation} leaves in a file of {@code oldSize}
+   * bytes. Variant 0 has all of them. Odd variants have those before a sector boundary, and even
+   * ones those after it.
+   */
+  Range findZeroedRange(Change truncation, long oldSize) {
+    long size = truncation.end;
+    Integer zeroingVariant = zeroingVariantsByTransaction.get(truncation.transaction);
+    if (zeroingVariant == null || oldSize <= size) {
+      return new Range(size, size);
+    }
+    long blockEnd = Math.min(oldSize, Range.alignUp(size, Range.BLOCK_SIZE));
+    int unit = work.state.getAtomicWriteBytes();
+    long boundaryCount = (blockEnd - 1) / unit - size / unit;
+    if (zeroingVariant == 0 || boundaryCount <= 0) {
+      return new Range(size, blockEnd);
+    }
+    long boundary =
+        Range.alignDown(size, unit) + (1 + (zeroingVariant - 1) / 2 % boundaryCount) * unit;
+    return zeroingVariant % 2 == 1 ? new Range(size, boundary) : new Range(boundary, blockEnd);
+  }
+
+  /**
+   * Returns the name of {@code inode} before the crash, after it, or else the last one that a
+   * dropped operation gave it, with which the file appears if that operation is kept.
+   */
+  private @Nullable String findPath(int inode, Namespace recoveredNames) {
+    String path = journal.getCurrentNamespace().findPath(inode);
+    path = path == null ? recoveredNames.findPath(inode) : path;
+    for (int index = droppedIndexes.length() - 1;
+        path == null && index >= 0;
+        index = droppedIndexes.previousSetBit(index - 1)) {
+      Operation operation = journal.getOperations().get(index);
+      if (operation.inode() == inode && operation.added() != null) {
+        StorageCall call = operation.call();
+        path = call.kind() == CallKind.RENAME ? call.targetPath() : call.path();
+      }
+    }
+    return path;
+  }
+
+  private void dropZeroingTruncation(int parameter) {
+    int count = work.zeroingTruncations.size();
+    if (count > 0) {
+      int position = work.zeroingTruncations.get(Math.floorMod(parameter, count));
+      dropOperation(position);
+      storeZeros(position, Math.floorDiv(parameter, count) & Integer.MAX_VALUE);
+    }
+  }
+
+  private void storeZeros(int position, int variant) {
+    Operation truncation = journal.getOperations().get(work.operationIndexes.get(position));
+    zeroingVariantsByTransaction.put(truncation.transaction(), variant);
+  }
+
+  private void chooseCommitPoints(Random random) {
+    keepJournalPrefix(random.nextInt());
+    for (int position : work.zeroingTruncations) {
+      if (random.nextInt(3) != 0) {
+        storeZeros(position, 0);
+      }
+    }
+    for (InodeState inode : work.state.getInodes()) {
+      Change change = inode.lastChange();
+      if (change != null && change.writeCount > 0) {
+        int sizedCount = random.nextInt(change.writeCount + 1);
+        int allocatingCount = random.nextBoolean() ? sizedCount : random.nextInt(sizedCount + 1);
+        int storedCount =
+            random.nextBoolean() ? change.writeCount : random.nextInt(change.writeCount);
+        long storedEnd =
+            random.nextInt(4) == 0
+                ? Range.alignUp(chooseCut(change, random.nextInt()), Range.BLOCK_SIZE)
+                : Long.MAX_VALUE;
+        fileLosses.put(
+            inode.id(),
+            FileLoss.selectPrefixes(storedCount, storedEnd, sizedCount, allocatingCount));
+      }
+    }
   }
 
   private void keepJournalPrefix(int parameter) {
@@ -218,6 +319,8 @@ final class CrashPlan {
       case ZERO_TAIL -> FileLoss.selectRange(0, cut, true, -1);
       case GARBAGE_TAIL ->
           FileLoss.selectRange(0, cut, true, work.model == DiskModel.TORN ? cut : -1);
+      case OLD_SIZE ->
+          FileLoss.selectPrefixes(change.writeCount, Long.MAX_VALUE, writeIndex, writeIndex);
       case RANDOM -> chooseSubset(change, new Random(variant));
       default -> FileLoss.KEEP_ALL;
     };

@@ -15,6 +15,7 @@ import java.util.Random;
  */
 final class FileRecovery {
   private final CrashPlan plan;
+  private final int inode;
   private final FileLoss loss;
   private final int atomicSize;
   private Content content;
@@ -26,6 +27,7 @@ final class FileRecovery {
   private FileRecovery(CrashPlan plan, InodeState file, int atomicSize) {
     this.atomicSize = atomicSize;
     this.plan = plan;
+    inode = file.id();
     loss = plan.getFileLoss(file.id());
     content = file.durable();
     size = content.getSize();
@@ -52,13 +54,12 @@ final class FileRecovery {
       return file.durable();
     }
     FileRecovery recovery = new FileRecovery(plan, file, atomicSize);
-    if (!last.hasTruncation) {
-      if (recovery.loss.equals(FileLoss.DROP_ALL)) {
-        return file.durable();
-      } else if (recovery.loss.equals(FileLoss.KEEP_ALL)
-          && plan.canAllocateAfter(last.transaction)) {
-        return file.current();
-      }
+    if (!last.hasTruncation && recovery.loss.equals(FileLoss.DROP_ALL)) {
+      return file.durable();
+    } else if ((!last.hasTruncation || plan.droppedIndexes.isEmpty())
+        && recovery.loss.equals(FileLoss.KEEP_ALL)
+        && recovery.canAllocate(last)) {
+      return file.current();
     }
     return recovery.replayChanges(file.listChanges());
   }
@@ -83,7 +84,19 @@ final class FileRecovery {
         && next.start == write.end
         && next.modifiedRange.start() == write.modifiedRange.end()
         && next.transaction == write.transaction
-        && isKept(next) == isKept(write);
+        && isKept(next) == isKept(write)
+        && canAllocate(next) == canAllocate(write)
+        && keepsSize(next) == keepsSize(write);
+  }
+
+  private boolean keepsSize(Change write) {
+    return write.writeCount <= loss.sizedWriteCount()
+        && plan.canAllocateAfter(inode, write.transaction);
+  }
+
+  private boolean canAllocate(Change write) {
+    return write.writeCount <= loss.allocatingWriteCount()
+        && plan.canAllocateAfter(inode, write.transaction);
   }
 
   private boolean isKept(Change write) {
@@ -94,6 +107,13 @@ final class FileRecovery {
     if (plan.isTransactionDropped(truncation.transaction)) {
       retainedBlockEnd =
           Math.min(retainedBlockEnd, Range.alignUp(truncation.end, Range.BLOCK_SIZE));
+      Range zeros = plan.findZeroedRange(truncation, size);
+      if (zeros.start() < zeros.end()) {
+        overwriteRange(
+            truncation.result,
+            Range.alignDown(zeros.start(), atomicSize),
+            Range.alignUp(zeros.end(), atomicSize));
+      }
     } else {
       size = truncation.end;
       content = content.setSize(size);
@@ -103,12 +123,8 @@ final class FileRecovery {
   /** Replays consecutive writes from {@code first} through {@code last}. */
   private void replayWrites(Change first, Change last) {
     long start = first.start;
-    boolean canAllocate = plan.canAllocateAfter(last.transaction);
-    if (!canAllocate && last.kind == Change.Kind.FILL_HOLE) {
-      return;
-    }
-    long limit = canAllocate ? Long.MAX_VALUE : Math.min(size, retainedBlockEnd);
-    if (canAllocate && loss.keepsSize()) {
+    boolean canAllocate = canAllocate(last);
+    if (keepsSize(last)) {
       size = Math.max(size, last.end);
     }
     if (!isKept(last)) {
@@ -117,8 +133,10 @@ final class FileRecovery {
 
     for (Range range : loss.keptRanges()) {
       long keptStart = Range.alignDown(Math.max(range.start(), start), atomicSize);
-      long keptEnd = Math.min(limit, Range.alignUp(Math.min(range.end(), last.end), atomicSize));
-      if (keptStart < keptEnd) {
+      long keptEnd = Range.alignUp(Math.min(range.end(), last.end), atomicSize);
+      if (!canAllocate) {
+        overwriteRange(last.result, keptStart, keptEnd);
+      } else if (keptStart < keptEnd) {
         content = content.copyRange(last.result, keptStart, keptEnd);
         size = Math.max(size, Math.min(keptEnd, last.result.getSize()));
       }
@@ -126,16 +144,29 @@ final class FileRecovery {
     if (loss.garbageOffset() >= 0 && atomicSize == 1) {
       writeGarbage(
           Math.max(first.modifiedRange.start(), loss.garbageOffset()),
-          Math.min(
-              Math.min(last.modifiedRange.end(), limit), loss.garbageOffset() + Range.BLOCK_SIZE));
+          Math.min(last.modifiedRange.end(), loss.garbageOffset() + Range.BLOCK_SIZE),
+          canAllocate);
     }
   }
 
-  private void writeGarbage(long start, long end) {
+  /** Stores a range of {@code source} where that needs no journal entry: in allocated bytes. */
+  private void overwriteRange(Content source, long start, long end) {
+    long limit = Math.min(end, Math.min(size, retainedBlockEnd));
+    for (Range range : content.listAllocatedRanges(start, limit)) {
+      content = content.copyRange(source, range.start(), range.end());
+    }
+  }
+
+  private void writeGarbage(long start, long end, boolean canAllocate) {
     if (start < end) {
       byte[] garbage = new byte[(int) (end - start)];
       new Random(Hashes.combineHashes(start, end)).nextBytes(garbage);
-      content = content.writeBytes(start, garbage);
+      Content written = content.writeBytes(start, garbage);
+      if (canAllocate) {
+        content = written;
+      } else {
+        overwriteRange(written, start, end);
+      }
     }
   }
 }

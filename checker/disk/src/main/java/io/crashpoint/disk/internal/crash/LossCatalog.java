@@ -9,6 +9,7 @@ import io.crashpoint.disk.internal.state.VolumeState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Lists the classes of loss that can differ for one state, most revealing first. */
 public final class LossCatalog {
@@ -16,18 +17,26 @@ public final class LossCatalog {
   private static final int FILE_LIMIT = 4;
   private static final int WRITE_LIMIT = 3;
   private static final int CUT_LIMIT = 3;
+  private static final int OLD_SIZE_LIMIT = 2;
   private static final int DAMAGED_FILE_LIMIT = 8;
   private static final int RANDOM_COUNT = 3;
 
   private final PendingWork work;
   private final int operationCount;
   private final int fileCount;
+  private final int[] rewrittenFileIndexes;
   private final List<Loss> losses = new ArrayList<>();
 
   private LossCatalog(PendingWork work) {
     this.work = work;
     operationCount = work.operationIndexes.size();
     fileCount = work.dirtyFiles.size();
+    rewrittenFileIndexes =
+        IntStream.range(0, fileCount)
+            .filter(
+                index ->
+                    work.state.getInode(work.dirtyFiles.get(index).inode()).hasGrowingRewrite())
+            .toArray();
   }
 
   public static List<Loss> listLosses(VolumeState state, DiskModel model) {
@@ -48,11 +57,13 @@ public final class LossCatalog {
     losses.add(Loss.NONE);
     addSample(LossKind.FLIP_BIT, work.damageableFiles.size(), DAMAGED_FILE_LIMIT, 0, 1);
     addSample(LossKind.ZERO_SECTOR, work.damageableFiles.size(), DAMAGED_FILE_LIMIT, 0, 1);
+    addOldSizeLosses();
     if (operationCount > 0 && fileCount > 0) {
       losses.add(new Loss(LossKind.DATA, 0));
       losses.add(new Loss(LossKind.METADATA, 0));
     }
     addOperationLosses();
+    addSample(LossKind.ZEROED_TRUNCATION, work.zeroingTruncations.size(), OPERATION_LIMIT, 0, 1);
     if (fileCount > 1) {
       addSample(LossKind.DROP_FILE, fileCount, FILE_LIMIT, 0, 1);
     }
@@ -68,6 +79,18 @@ public final class LossCatalog {
     }
     if (choiceCount > 2 && (fileCount > 0 || !work.isJournalOrdered())) {
       addSample(LossKind.RANDOM, RANDOM_COUNT, RANDOM_COUNT, 1, 1);
+    }
+    boolean hasStateInsideSync = rewrittenFileIndexes.length + work.zeroingTruncations.size() > 0;
+    if (hasStateInsideSync && operationCount + fileCount > 1) {
+      addSample(LossKind.RANDOM_COMMIT, RANDOM_COUNT, RANDOM_COUNT, 1, 1);
+    }
+  }
+
+  private void addOldSizeLosses() {
+    for (int index : sampleIndexes(rewrittenFileIndexes.length, FILE_LIMIT)) {
+      int writeCount = work.dirtyFiles.get(rewrittenFileIndexes[index]).lastChange().writeCount;
+      addSample(
+          LossKind.OLD_SIZE, writeCount, OLD_SIZE_LIMIT, rewrittenFileIndexes[index], fileCount);
     }
   }
 

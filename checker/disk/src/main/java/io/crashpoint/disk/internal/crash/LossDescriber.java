@@ -6,6 +6,7 @@ import io.crashpoint.disk.LostEffect;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Content;
 import io.crashpoint.disk.internal.content.Range;
+import io.crashpoint.disk.internal.state.Change;
 import io.crashpoint.disk.internal.state.InodeState;
 import io.crashpoint.disk.internal.state.Namespace;
 import io.crashpoint.disk.internal.state.Operation;
@@ -48,7 +49,12 @@ public final class LossDescriber {
   private static String describeOperation(Operation operation) {
     StorageCall call = operation.call();
     return switch (call.kind()) {
-      case TRUNCATE -> "truncation of " + call.path() + " to " + call.offset() + " bytes";
+      case TRUNCATE ->
+          (call.shortensFile() ? "truncation of " : "extension of ")
+              + call.path()
+              + " to "
+              + call.offset()
+              + " bytes";
       case DELETE -> "deletion of " + call.path();
       case RENAME ->
           (operation.added() == null ? "removal of the old name in the " : "")
@@ -73,6 +79,14 @@ public final class LossDescriber {
       boolean hasGarbage = plan.getFileLoss(file.id()).garbageOffset() >= 0;
       String outcome = hasGarbage ? "lost or garbage" : "lost (zeros or older contents)";
       describeRanges(path, undamaged.listDifferences(file.current()), outcome, lines);
+    }
+    for (Change change : file.listChanges()) {
+      if (change.kind == Change.Kind.TRUNCATE && plan.isTransactionDropped(change.transaction)) {
+        Range zeros = plan.findZeroedRange(change, recovered.getSize());
+        if (zeros.start() < zeros.end()) {
+          describeRanges(path, List.of(zeros), "zeroed by the lost truncation", lines);
+        }
+      }
     }
     Damage damage = plan.findDamage(file.id());
     if (damage != null) {

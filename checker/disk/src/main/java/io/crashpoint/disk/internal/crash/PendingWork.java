@@ -18,6 +18,9 @@ final class PendingWork {
   /** Journal indexes of the operations that can be lost, one for each atomic unit. */
   final List<Integer> operationIndexes = new ArrayList<>();
 
+  /** Indexes in {@link #operationIndexes} of the truncations that zero the rest of a block. */
+  final List<Integer> zeroingTruncations = new ArrayList<>();
+
   /** The named files with unsynced writes, sorted by path. */
   final List<DirtyFile> dirtyFiles = new ArrayList<>();
 
@@ -33,6 +36,9 @@ final class PendingWork {
     long previousTransaction = state.getJournal().getCommittedTransaction();
     for (int index = 0; index < operations.size(); index++) {
       if (!isJournalOrdered() || operations.get(index).transaction() > previousTransaction) {
+        if (operations.get(index).zeroesBlock()) {
+          zeroingTruncations.add(operationIndexes.size());
+        }
         operationIndexes.add(index);
         previousTransaction = operations.get(index).transaction();
       }

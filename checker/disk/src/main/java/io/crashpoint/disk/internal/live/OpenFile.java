@@ -116,7 +116,7 @@ public final class OpenFile {
   /** Writes the {@code length} bytes of {@code sources} as one call; returns the stored count. */
   public long writeBytes(long offset, ByteBuffer[] sources, long length) throws IOException {
     checkAddresses(sources);
-    IoFault fault = gate.interceptCall(createWrite(offset, length, needsSpaceAt(offset)));
+    IoFault fault = gate.interceptCall(createWrite(offset, length));
     long storedCount = fault == null ? length : countStoredBytes(offset, length, fault);
     flushMappings();
     storeBytes(offset, offset + storedCount, new Range(offset, offset + storedCount), sources);
@@ -172,32 +172,28 @@ public final class OpenFile {
         || inode.state.visible().hasUnallocatedBlock(offset, offset + 1);
   }
 
-  private StorageCall createWrite(long offset, long length, boolean needsSpace) throws IOException {
+  private StorageCall createWrite(long offset, long length) throws IOException {
+    checkFileSize(offset, length);
+    return new StorageCall(CallKind.WRITE, inode.path, null, offset, length, needsSpaceAt(offset));
+  }
+
+  private static void checkFileSize(long offset, long length) throws IOException {
     if (offset > MAXIMUM_FILE_SIZE - length) {
       throw new IOException("File too large");
     }
-    return new StorageCall(CallKind.WRITE, inode.path, null, offset, length, needsSpace);
   }
 
-  /** Extends the file by a hole, which needs no space. The call is a write of the last byte. */
+  /**
+   * Extends the file by a hole, as {@code ftruncate} does: it needs no space and writes no data.
+   */
   public void extendTo(long size) throws IOException {
-    writeWholly(
-        createWrite(size - 1, 1, /* needsSpace= */ false),
-        new Range(size - 1, size),
-        ByteBuffer.allocate(1));
+    checkFileSize(0, size);
+    resizeFile(new StorageCall(CallKind.TRUNCATE, inode.path, null, size, size - inode.peekSize()));
   }
 
-  /** Writes one page of a mapping as a storage call. */
+  /** Writes one page of a mapping as a storage call, which cannot be short. */
   void storePage(Range page, Range modifiedRange, ByteBuffer source) throws IOException {
-    writeWholly(
-        createWrite(page.start(), source.remaining(), needsSpaceAt(page.start())),
-        modifiedRange,
-        source);
-  }
-
-  /** Makes a write call that cannot be short. */
-  private void writeWholly(StorageCall call, Range modifiedRange, ByteBuffer source)
-      throws IOException {
+    StorageCall call = createWrite(page.start(), source.remaining());
     IoFault fault = gate.interceptCall(call);
     if (fault == IoFault.EIO || fault == IoFault.ENOSPC) {
       throw CallGate.createException(fault);
@@ -253,13 +249,20 @@ public final class OpenFile {
   public void truncateTo(long size) throws IOException {
     gate.checkNotFenced();
     if (size < inode.readSize()) {
-      StorageCall call =
-          gate.admitCall(new StorageCall(CallKind.TRUNCATE, inode.path, null, size, 0));
-      flushMappings();
-      long transaction = volume.getNextTransaction();
-      volume.updateModificationTime(inode);
-      volume.updateInode(inode, inode.state.addTruncation(size, transaction));
-      volume.addOperation(Operation.createTruncation(call, transaction, inode.id));
+      resizeFile(new StorageCall(CallKind.TRUNCATE, inode.path, null, size, 0));
+    }
+  }
+
+  private void resizeFile(StorageCall call) throws IOException {
+    gate.admitCall(call);
+    flushMappings();
+    long oldSize = inode.peekSize();
+    long size = call.offset();
+    long transaction = volume.getNextTransaction();
+    volume.updateModificationTime(inode);
+    volume.updateInode(inode, inode.state.addTruncation(size, transaction));
+    volume.addOperation(Operation.createTruncation(call, transaction, inode.id));
+    if (size < oldSize) {
       updateMappings(size, MAXIMUM_FILE_SIZE);
     }
   }

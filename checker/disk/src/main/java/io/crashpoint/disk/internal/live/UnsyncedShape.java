@@ -18,6 +18,8 @@ public final class UnsyncedShape {
   private static final int TRUNCATION = 2;
   private static final int SEVERAL_SECTORS = 3;
   private static final int FAILED_SYNC = 4;
+  private static final int GROWING_REWRITE = 5;
+  private static final int ZEROED_BLOCK = 6;
 
   private long[] features = new long[16];
   private int featureCount;
@@ -43,6 +45,7 @@ public final class UnsyncedShape {
         if (change != null) {
           addFeature(role, APPEND, change.appendCount);
           addFeature(role, OVERWRITE, change.writeCount - change.appendCount);
+          addFeature(role, GROWING_REWRITE, state.hasGrowingRewrite() ? 1 : 0);
           addFeature(role, TRUNCATION, change.hasTruncation ? 1 : 0);
           addFeature(role, SEVERAL_SECTORS, change.countBoundaries(Range.SECTOR_SIZE) > 0 ? 1 : 0);
         }
@@ -63,6 +66,7 @@ public final class UnsyncedShape {
       int halves = (operation.added() == null ? 0 : 1) + (operation.removed() == null ? 0 : 2);
       addFeature(
           roles, Hashes.combineHashes(call.kind().ordinal(), isCommitted ? 1 : 0, halves), 1);
+      addFeature(roles, ZEROED_BLOCK, operation.zeroesBlock() ? 1 : 0);
     }
   }
 

@@ -16,6 +16,7 @@ public final class Change {
     APPEND,
     OVERWRITE,
     FILL_HOLE,
+    /** An {@code ftruncate}, which may also extend the file. */
     TRUNCATE
   }
 
@@ -40,7 +41,11 @@ public final class Change {
   public final long writtenBytes;
   public final long lowestOffset;
   public final long highestOffset;
-  public final boolean hasAllocation;
+  final long lowestTruncationSize;
+
+  /** The transaction of the newest write that extends the file or fills a hole, or 0. */
+  final long allocationTransaction;
+
   public final boolean hasTruncation;
 
   private final @Nullable Change previous;
@@ -78,10 +83,14 @@ public final class Change {
     long lowest = previous == null ? Long.MAX_VALUE : previous.lowestOffset;
     lowestOffset = isWrite ? Math.min(lowest, start) : lowest;
     highestOffset = Math.max(previous == null ? 0 : previous.highestOffset, isWrite ? end : 0);
-    hasAllocation =
-        kind == Kind.APPEND
-            || kind == Kind.FILL_HOLE
-            || (previous != null && previous.hasAllocation);
+    lowestTruncationSize =
+        Math.min(
+            previous == null ? Long.MAX_VALUE : previous.lowestTruncationSize,
+            isWrite ? Long.MAX_VALUE : end);
+    allocationTransaction =
+        kind == Kind.APPEND || kind == Kind.FILL_HOLE
+            ? transaction
+            : previous == null ? 0 : previous.allocationTransaction;
     hasTruncation = !isWrite || (previous != null && previous.hasTruncation);
   }
 

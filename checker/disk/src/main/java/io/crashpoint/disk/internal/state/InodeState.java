@@ -48,6 +48,15 @@ public record InodeState(
     return visible != current;
   }
 
+  /**
+   * Returns whether the unsynced writes both grow the file and replace some of its synced bytes.
+   */
+  public boolean hasGrowingRewrite() {
+    return lastChange != null
+        && lastChange.appendCount > 0
+        && lastChange.lowestOffset < Math.min(durable.getSize(), lastChange.lowestTruncationSize);
+  }
+
   public List<Change> listChanges() {
     return lastChange == null ? List.of() : lastChange.listHistory();
   }
@@ -85,8 +94,10 @@ public record InodeState(
     return addChange(change, written);
   }
 
+  /** Returns the state after {@code ftruncate}, which shortens the file or extends it by a hole. */
   public InodeState addTruncation(long size, long transaction) {
-    if (damage != null) {
+    boolean isShorter = size < current.getSize();
+    if (damage != null && isShorter) {
       return undoDamage(damage).addTruncation(size, transaction);
     }
     Content result = current.setSize(size);
@@ -96,7 +107,8 @@ public record InodeState(
             visible == current ? result : visible.setSize(size));
     // A truncation zeroes the rest of its last block, which makes that block dirty as a write does.
     long blockStart = Range.alignDown(size, Range.BLOCK_SIZE);
-    return hasDiscardedBytes()
+    return isShorter
+            && hasDiscardedBytes()
             && visible.hashRange(blockStart, size) != current.hashRange(blockStart, size)
         ? truncated.addWrite(
             truncated.visible, blockStart, size, transaction, new Range(size, size))

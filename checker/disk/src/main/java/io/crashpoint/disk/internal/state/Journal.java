@@ -102,26 +102,27 @@ public final class Journal {
 
   /**
    * Returns the journal after a sync of {@code file}. Allocating blocks or growing a file is
-   * journaled at write-back, after every operation so far. Beyond that, fdatasync needs the file's
-   * creation and truncations, and fsync also its renames and its modification time.
+   * journaled after every operation before that write, and may be committed before any later one.
+   * Beyond that, fdatasync needs the file's creation and truncations, and fsync also its renames
+   * and its modification time.
    */
   public Journal syncFile(InodeState file, boolean includesMetadata) {
     if (operations.length == 0) {
       return this;
     }
     Change change = file.lastChange();
-    long needed = 0;
-    if (change != null && change.hasAllocation) {
-      needed = lastTransaction;
-    } else if (committedTransaction < lastTransaction) {
-      needed =
+    long needed = change == null ? 0 : change.allocationTransaction;
+    if (Math.max(committedTransaction, needed) < lastTransaction) {
+      long ownTransaction =
           findLastTransaction(
               operation ->
                   operation.inode() == file.id()
                       && (includesMetadata
                           || operation.isTruncation()
                           || operation.call().kind() == CallKind.CREATE));
-      needed = Math.max(needed, includesMetadata ? file.modifiedTransaction() : 0);
+      needed =
+          Math.max(
+              Math.max(needed, ownTransaction), includesMetadata ? file.modifiedTransaction() : 0);
     }
 
     return change != null && change.hasTruncation

@@ -3,6 +3,7 @@ package io.crashpoint.disk.internal.state;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.internal.content.Hashes;
+import io.crashpoint.disk.internal.content.Range;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,8 +57,14 @@ public record Operation(
         || (added != null && added.inode() == directory);
   }
 
+  /** Returns whether this is an {@code ftruncate}, which may also extend its file. */
   public boolean isTruncation() {
     return call.kind() == CallKind.TRUNCATE;
+  }
+
+  /** Returns whether this is a truncation inside a block, which writes zeros to the rest of it. */
+  public boolean zeroesBlock() {
+    return call.shortensFile() && call.offset() % Range.BLOCK_SIZE != 0;
   }
 
   long getHash() {
