@@ -120,10 +120,13 @@ final class Dispatcher implements AutoCloseable {
   }
 
   /**
-   * Returns the time from the arrival of the last cycle's oldest request to that cycle's commit.
+   * Returns the time from the arrival of the last cycle's oldest request to that cycle's commit, or
+   * for how long the next commit is overdue if that is longer.
    */
   double getDelaySeconds() {
-    return delayNanos / 1e9;
+    long overdueNanos =
+        System.nanoTime() - lastCommitNanos - TimeUnit.MILLISECONDS.toNanos(IDLE_POLL_MILLIS);
+    return Math.max(delayNanos, overdueNanos) / 1e9;
   }
 
   /** Returns the number of cycles that have committed or failed. */
@@ -139,8 +142,9 @@ final class Dispatcher implements AutoCloseable {
     return campaignCount;
   }
 
+  /** Returns 0 while no cycle commits, since no worker is served then. */
   int getWorkerCount() {
-    return workerCount;
+    return isCommitting() ? workerCount : 0;
   }
 
   private void runCycle() throws InterruptedException {

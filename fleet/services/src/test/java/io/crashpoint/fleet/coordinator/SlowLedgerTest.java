@@ -2,25 +2,36 @@ package io.crashpoint.fleet.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import io.crashpoint.fleet.SyntheticCampaign;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
+import io.crashpoint.launcher.AccessToken;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.message.Codec;
 import io.crashpoint.ledger.message.Exchange;
-import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 final class SlowLedgerTest {
+  private final HttpClient httpClient = CoordinatorClient.createHttpClient(null);
+
   /** Lets a cycle start only with a permit. */
   private record GatedDatabase(Database database, Semaphore permits) implements Database {
     @Override
@@ -56,38 +67,85 @@ final class SlowLedgerTest {
                     ledger.teams()),
                 "checker",
                 Duration.ofDays(1))) {
-      CoordinatorClient client =
-          new CoordinatorClient(
-              List.of(coordinator.getUrl()), settings.submitterToken(), null, "checker");
-      client.submitCampaign("0".repeat(12), SyntheticCampaign.listTasks("0"));
-      assertThat(fetchHealth(coordinator)).isEqualTo("ok\n");
-      FutureTask<Exchange.Response> exchange =
-          new FutureTask<>(
-              () ->
-                  client.exchangeTasks(
-                      new Exchange.Request(
-                          "worker", 1, List.of(), List.of(), 1, 0, Map.of(), false)));
-      new Thread(exchange).start();
-      Thread.sleep(6_000);
-      assertThat(exchange.isDone()).isFalse();
-
-      while (!exchange.isDone()) {
-        permits.release();
-        Thread.sleep(1_200);
+      ledger
+          .campaigns()
+          .submitCampaign("0".repeat(12), "checker", SyntheticCampaign.listTasks("0"));
+      // Unlike a CoordinatorClient's, this request has no timeout.
+      HttpRequest exchange =
+          HttpRequest.newBuilder(coordinator.getUrl().resolve("/v1/work/exchange"))
+              .header("Authorization", settings.workerToken().formatHeader())
+              .header(CoordinatorClient.CHECKER_HEADER, "checker")
+              .POST(
+                  HttpRequest.BodyPublishers.ofByteArray(
+                      Codec.encodeValue(
+                          new Exchange.Request(
+                              "worker", 1, List.of(), List.of(), 1, 0, Map.of(), false))))
+              .build();
+      for (int count = 0; count < 2; count++) {
+        assertThat(sendRequest(exchange).statusCode()).isEqualTo(CoordinatorClient.PENDING_STATUS);
       }
-      assertThat(exchange.get().leases()).singleElement().extracting("attempt").isEqualTo(1);
-      assertThat(fetchHealth(coordinator)).startsWith("degraded: workers wait ");
+      // No cycle has ended, and the request has waited for over four seconds.
+      assertThat(fetchHealth(coordinator))
+          .matches("degraded: workers wait .*\\n|the ledger is unavailable\\n");
+      HttpRequest scrape =
+          HttpRequest.newBuilder(coordinator.getUrl().resolve("/metrics"))
+              .header("Authorization", settings.workerToken().formatHeader())
+              .build();
+      Matcher delay =
+          Pattern.compile("(?m)^crashpoint_exchanges_delay_seconds (.*)")
+              .matcher(new String(sendRequest(scrape).body(), StandardCharsets.UTF_8));
+      assertThat(delay.find()).isTrue();
+      assertThat(Double.parseDouble(delay.group(1))).isGreaterThan(4);
 
       permits.release(1_000_000);
+      HttpResponse<byte[]> response;
+      do {
+        response = sendRequest(exchange);
+      } while (response.statusCode() == CoordinatorClient.PENDING_STATUS);
+      assertThat(Codec.decodeValue(response.body(), Exchange.Response.class).leases())
+          .singleElement()
+          .extracting("attempt")
+          .isEqualTo(1);
       while (!fetchHealth(coordinator).equals("ok\n")) {
         Thread.sleep(20);
       }
     }
   }
 
-  private static String fetchHealth(Coordinator coordinator) throws Exception {
-    try (InputStream body = coordinator.getUrl().resolve("/health").toURL().openStream()) {
-      return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+  @Test
+  void repeatsRequestWhileItIsPending(@TempDir Path directory) throws Exception {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          byte[] body = Codec.encodeValue(requestCount.incrementAndGet());
+          exchange.sendResponseHeaders(
+              requestCount.get() < 3 ? CoordinatorClient.PENDING_STATUS : 200, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    try {
+      CoordinatorClient client =
+          new CoordinatorClient(
+              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
+              AccessToken.readOrCreateFile(directory.resolve("token")),
+              null,
+              "checker");
+      assertThat(client.fetchValue("value", Integer.class)).isEqualTo(3);
+    } finally {
+      server.stop(0);
     }
+  }
+
+  private HttpResponse<byte[]> sendRequest(HttpRequest request) throws Exception {
+    return httpClient.send(request, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  private String fetchHealth(Coordinator coordinator) throws Exception {
+    return new String(
+        sendRequest(HttpRequest.newBuilder(coordinator.getUrl().resolve("/health")).build()).body(),
+        StandardCharsets.UTF_8);
   }
 }
