@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -14,6 +15,8 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds TLS contexts from PEM files. */
 public final class Tls {
+  private static final Pattern KEY_BLOCK =
+      Pattern.compile("-----BEGIN ([A-Z ]*PRIVATE KEY)-----(.*?)-----END \\1-----", Pattern.DOTALL);
+
   private Tls() {}
 
   /**
@@ -69,9 +75,7 @@ public final class Tls {
   private static KeyManager[] createKeyManagers(Path certificateFile, Path keyFile) {
     try {
       Certificate[] chain = readCertificates(certificateFile);
-      byte[] encodedKey =
-          Base64.getMimeDecoder()
-              .decode(Files.readString(keyFile).replaceAll("-----[A-Z ]+-----", ""));
+      byte[] encodedKey = readPrivateKey(keyFile);
       PrivateKey key =
           KeyFactory.getInstance(chain[0].getPublicKey().getAlgorithm())
               .generatePrivate(new PKCS8EncodedKeySpec(encodedKey));
@@ -90,6 +94,25 @@ public final class Tls {
               + ": "
               + exception,
           exception);
+    }
+  }
+
+  /** RFC 7468 permits other text and other blocks around the key. */
+  private static byte[] readPrivateKey(Path keyFile) throws IOException {
+    Matcher block = KEY_BLOCK.matcher(Files.readString(keyFile, StandardCharsets.ISO_8859_1));
+    if (!block.find()) {
+      throw new IOException("the file has no block from BEGIN PRIVATE KEY to END PRIVATE KEY");
+    }
+    if (!block.group(1).equals("PRIVATE KEY")) {
+      throw new IOException(
+          "its label is "
+              + block.group(1)
+              + ", expected PRIVATE KEY; convert it with `openssl pkcs8 -topk8 -nocrypt`");
+    }
+    try {
+      return Base64.getMimeDecoder().decode(block.group(2));
+    } catch (IllegalArgumentException exception) {
+      throw new IOException("the key is not Base64", exception);
     }
   }
 
