@@ -311,6 +311,15 @@ final class FleetTest {
   }
 
   @Test
+  void blamesWorkerForJarThatChangesDuringTask() throws Exception {
+    String hash = host.writeArtifact(new byte[] {1, 2});
+    startWorker(1, Duration.ofMinutes(1));
+    assertWorkerFault(
+        host.submitCampaign(SyntheticCampaign.listTasks("damage " + hash)),
+        "has changed since it was verified");
+  }
+
+  @Test
   void executesNoTaskWithJarsOfAnotherBuild() throws Exception {
     startWorker(1, Duration.ofMinutes(1));
     readExecutorPid();

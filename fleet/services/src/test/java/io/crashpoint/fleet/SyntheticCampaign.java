@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  * "hang", "outlast" two seconds of its campaign's time, "allocate" or "discard" heap, "allocate
  * direct" memory, "fragment" it until it is released, "exit once" unless that step has failed,
  * print the "pid" or the "property" test.mode, "wait FILE" until FILE is deleted, "fault once FILE"
- * before that wait, or copy the artifact with a given hash. Its state is a line for each outcome.
+ * before that wait, "damage HASH" of a cached jar, or copy the artifact with a given hash. Its
+ * state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   private static final int MAX_TRIMMED_MIB = 300;
@@ -89,6 +90,15 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     while (Files.exists(marker)) {
       Thread.sleep(10);
     }
+  }
+
+  private static void failFirstAttempt(Path marker, TaskContext context)
+      throws IOException, InterruptedException {
+    if (marker.toFile().createNewFile()) {
+      Files.delete(Path.of(System.getProperty("java.io.tmpdir")));
+      context.checkMachine();
+    }
+    waitUntilDeleted(marker);
   }
 
   private static void waitForCampaignTime(TaskContext context) throws InterruptedException {
@@ -153,12 +163,7 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
             Runtime.getRuntime().halt(42);
           }
         } else if (input.startsWith("fault once ")) {
-          Path marker = Path.of(input.substring("fault once ".length()));
-          if (marker.toFile().createNewFile()) {
-            Files.delete(Path.of(System.getProperty("java.io.tmpdir")));
-            context.checkMachine();
-          }
-          waitUntilDeleted(marker);
+          failFirstAttempt(Path.of(input.substring("fault once ".length())), context);
         } else if (input.startsWith("wait ")) {
           waitUntilDeleted(Path.of(input.substring("wait ".length())));
         } else if (input.equals("allocate")) {
@@ -181,6 +186,9 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
           waitForCampaignTime(context);
         } else if (input.equals("hang")) {
           Thread.sleep(Long.MAX_VALUE);
+        } else if (input.startsWith("damage ")) {
+          Files.write(artifacts.locateArtifact(input.substring("damage ".length())), new byte[1]);
+          context.checkMachine();
         } else if (input.length() == 64) {
           attachment = Files.readAllBytes(artifacts.locateArtifact(input));
         } else {

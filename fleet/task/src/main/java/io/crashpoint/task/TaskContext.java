@@ -49,7 +49,8 @@ public interface TaskContext {
   }
 
   /**
-   * Called before a task returns a result with errors, which the machine may have caused.
+   * Called before a task returns a result with errors or violations, which the machine may have
+   * caused.
    *
    * @throws IOException if the machine has a fault, so that another one should repeat the task
    */

@@ -102,7 +102,7 @@ public final class FleetTaskRunner implements TaskRunner {
     // The worker ends a run that is stalled after the time limit, together with its JVM.
     CampaignTaskExecutor.Execution execution =
         executor.executeTask(decodeTask(codec, task), context, () -> false);
-    if (hasErrors(execution.output())) {
+    if (mayShowMachineFault(execution.output())) {
       context.checkMachine();
     }
     byte[] output = codec.encodeValue(execution.output());
@@ -132,9 +132,11 @@ public final class FleetTaskRunner implements TaskRunner {
     return output instanceof TaskOutput.Repeated repeated ? repeated.differences().size() : 0;
   }
 
-  private static boolean hasErrors(TaskOutput output) {
+  /** A library that cannot load one of its classes may also violate a rule. */
+  private static boolean mayShowMachineFault(TaskOutput output) {
     if (output instanceof TaskOutput.Searched searched) {
-      return searched.summary().totals().getRunCount(Verdict.ERROR) > 0;
+      CampaignTotals totals = searched.summary().totals();
+      return totals.getRunCount(Verdict.PASS) < totals.getCompletedCount();
     } else if (output instanceof TaskOutput.Reran reran) {
       return reran.result().earlier().status() == FindingStatus.NOT_REPRODUCED;
     } else if (output instanceof TaskOutput.Repeated repeated) {

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -63,6 +64,7 @@ public final class ExecutorMain {
   private final Map<Long, CompletableFuture<ExecutorMessage.Reply>> calls =
       new ConcurrentHashMap<>();
   private final AtomicLong callCount = new AtomicLong();
+  private final JarVerifier jarVerifier = new JarVerifier();
   private long reportedCpuMillis;
 
   /** Never reset, since a class that could not initialize stays unusable in this JVM. */
@@ -207,7 +209,7 @@ public final class ExecutorMain {
           | AssertionError
           | StackOverflowError failure) {
         LOG.warn("{} threw an exception", lease.getKey(), failure);
-        probeDisk();
+        probeMachine();
         boolean workerFault =
             !diskFault.isEmpty()
                 || Stream.iterate((Throwable) failure, Objects::nonNull, Throwable::getCause)
@@ -226,6 +228,14 @@ public final class ExecutorMain {
       sendMessage(new ExecutorMessage.Finish(completion, takeCpuMillis()));
     }
 
+    private void probeMachine() {
+      probeDisk();
+      String jarFault = jarVerifier.findFault(campaign.jars);
+      if (!jarFault.isEmpty()) {
+        diskFault = jarFault;
+      }
+    }
+
     @Override
     public List<FailedStep> listFailedSteps() {
       return lease.failedSteps();
@@ -233,7 +243,7 @@ public final class ExecutorMain {
 
     @Override
     public void checkMachine() throws WorkerFaultException {
-      probeDisk();
+      probeMachine();
       if (!diskFault.isEmpty()) {
         throw new WorkerFaultException(diskFault);
       }
@@ -277,6 +287,7 @@ public final class ExecutorMain {
 
   private final class OpenCampaign implements ArtifactStore {
     private final String id;
+    private final Set<Path> jars = ConcurrentHashMap.newKeySet();
     private volatile @Nullable TaskRunner runner;
 
     OpenCampaign(String id) {
@@ -326,9 +337,14 @@ public final class ExecutorMain {
 
     @Override
     public Path locateArtifact(String hash) throws IOException {
-      return Path.of(
-          new String(
-              callWorker(ExecutorMessage.Operation.LOCATE_ARTIFACT, hash), StandardCharsets.UTF_8));
+      Path jar =
+          Path.of(
+              new String(
+                  callWorker(ExecutorMessage.Operation.LOCATE_ARTIFACT, hash),
+                  StandardCharsets.UTF_8));
+      jarVerifier.addJar(jar);
+      jars.add(jar);
+      return jar;
     }
 
     private byte[] callWorker(ExecutorMessage.Operation operation, String argument)
