@@ -38,7 +38,7 @@ async function waitUntil(description, getValue) {
 }
 
 const processFile = path.join(outputRoot, "fleet/processes.json");
-const fleet = startCommand("fleet", "up", "--data", path.dirname(processFile), "--coordinators", "2", "--workers", "0");
+const fleet = startCommand("fleet", "up", "--data", path.dirname(processFile), "--store", "replicated", "--workers", "0");
 await waitUntil("the fleet is ready", () => fs.existsSync(processFile));
 const { urls, token_file: tokenFile, processes } = JSON.parse(fs.readFileSync(processFile, "utf8"));
 environment.CRASHPOINT_TOKEN = fs.readFileSync(tokenFile, "utf8").trim();
@@ -158,19 +158,22 @@ test("a time-limited campaign gets its verdict without its client, and its marku
   const config = path.join(outputRoot, "markup.yaml");
   fs.writeFileSync(config, "steps: [write: 2, crash: B]");
   const library = readOutput("mutants/build", "checker/report/src/test/browser/markup.patch");
-  const { check, url } = await submitCampaign("time-limited", config, "--library", library, "--time-limit", "15s");
+  // This campaign outlasts the test, so it is still running when its page is read.
+  const running = await submitCampaign("running", config, "--library", library, "--time-limit", "50m");
   const assertMarkupIsText = async () => {
     assert.match(await page.innerText("main"), /<img id=injected src=x>/);
     assert.equal(await page.locator("#injected, script, img").count(), 0);
   };
 
-  await waitForText(url, "#severities", /1 unavailability/);
+  await waitForText(running.url, "#severities", /1 unavailability/);
   assert.equal(await page.textContent("#state"), "running");
-  assert.match(await page.textContent("#time-left"), /^\d+ s$/);
+  assert.match(await page.textContent("#time-left"), /^\d+ min \d+ s$/);
   assert.doesNotMatch(await page.innerText("body"), /\b(finished|ok|pass)\b/i);
   await assertMarkupIsText();
   await saveScreenshots("time-limited");
 
+  assert.equal(await startCommand("fleet", "cancel", running.id, ...coordinators).exit, 0);
+  const { check, url } = await submitCampaign("time-limited", config, "--library", library, "--time-limit", "15s");
   check.child.kill("SIGKILL");
   await waitForText(url, "#verdict", /violation/);
   assert.deepEqual(await page.locator("#verdict, #state").allTextContents(), ["violation", "finished"]);
@@ -196,7 +199,7 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   assert.match(await page.textContent("#time-left"), /^about /);
   await saveScreenshots("running");
   const failedIndex = urls.findIndex((candidate) => url.startsWith(`${candidate}/`));
-  const survivorUrl = `${urls[1 - failedIndex]}/campaigns/${id}`;
+  const survivorUrl = `${urls[(failedIndex + 1) % urls.length]}/campaigns/${id}`;
   const campaignPage = await openReloadingPage(survivorUrl);
 
   worker.child.kill("SIGSTOP");

@@ -92,7 +92,8 @@ final class CoordinatorCommand implements Callable<Integer> {
       CoordinatorSettings settings = readSettings(7420);
       String url = chooseDatabaseUrl();
       SqliteFiles.warnOfMissingLog(url);
-      try (Ledger ledger = openLedger(url)) {
+      try (var unusedLock = SqliteFiles.lockLedger(url);
+          Ledger ledger = openLedger(url)) {
         // An exit inside a SQLite transaction would leave a file that is invalid without its
         // journal.
         Runtime.getRuntime().addShutdownHook(new Thread(ledger::close));

@@ -52,7 +52,7 @@ final class FleetCommand {
       @Option(
               names = "--coordinators",
               paramLabel = "N",
-              description = "Coordinators (default: 3 with a replicated store, otherwise 1).")
+              description = "Coordinators of a replicated store: 3 (default) or 5.")
           @Nullable String coordinators,
       @Option(
               names = "--store",
@@ -81,6 +81,12 @@ final class FleetCommand {
             Objects.requireNonNullElse(
                 coordinators, store == FleetLauncher.Store.REPLICATED ? "3" : "1"),
             ValueType.createInteger(1, 16));
+    if (store == FleetLauncher.Store.SQLITE && coordinatorCount > 1) {
+      throw new IllegalArgumentException(
+          "--coordinators "
+              + coordinatorCount
+              + " needs --store replicated, since a SQLite ledger has one coordinator");
+    }
     new FleetLauncher(Main.getHome(), Main.class.getName(), directory)
         .runFleet(
             store,

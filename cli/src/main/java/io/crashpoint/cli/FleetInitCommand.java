@@ -64,6 +64,13 @@ final class FleetInitCommand implements Callable<Integer> {
             .map(ReplicaConfig.Member::host)
             .toList();
     setup.checkCertificate(hosts);
+    setup.checkTokens();
+    if (!sources.isEmpty() && !setup.hasSecrets()) {
+      System.err.println(
+          "note: "
+              + directory
+              + " lacks the tokens or the certificate, so workers and submitters need the new ones");
+    }
     if (config != null) {
       setup.createReplicas(config, sources);
     }

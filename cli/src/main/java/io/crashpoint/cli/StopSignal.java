@@ -27,11 +27,13 @@ final class StopSignal implements AutoCloseable {
     if (closed.getCount() > 0) {
       received = true;
       try {
+        if (!closed.await(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
+          System.err.println(
+              "no coordinator answered in time, so any unsent results stay in the spool");
+        }
         // The JVM would exit with 128 plus the signal's number, which a supervisor counts as a
         // failure.
-        if (closed.await(STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)) {
-          Runtime.getRuntime().halt(ExitStatus.PASS);
-        }
+        Runtime.getRuntime().halt(ExitStatus.PASS);
       } catch (InterruptedException exception) {
         Thread.currentThread().interrupt();
       }

@@ -42,7 +42,7 @@ final class FleetIT {
 
   @Test
   void losesAndRepeatsNothingWhileWorkersCoordinatorsAndClientFail() throws Exception {
-    fleet.startFleet("sqlite", 2, 0);
+    fleet.startFleet("sqlite", 1, 0);
     List<FaultProxy> firstRoute = fleet.createProxies();
     List<FaultProxy> secondRoute = fleet.createProxies();
     Process first = fleet.startWorker("first", firstRoute);

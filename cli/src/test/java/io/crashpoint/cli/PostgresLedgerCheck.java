@@ -17,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -284,5 +285,22 @@ final class PostgresLedgerCheck {
                   .next())
           .isFalse();
     }
+  }
+
+  @Test
+  void connectsAndDumpsWithPasswordThatIsEncodedAsDocumented() throws Exception {
+    String password = "q3V+8x k/Zw==%&";
+    store.runQuery("CREATE ROLE encoded LOGIN SUPERUSER PASSWORD '" + password + "'");
+    assertThat(Launcher.ROOT.resolve("docs/fleet-deployment.md"))
+        .content()
+        .contains("Percent-encode every character other than letters and digits in the password");
+    String url =
+        store.getUrl().replaceFirst("\\?.*", "?user=encoded&password=")
+            + Pattern.compile("\\P{Alnum}")
+                .matcher(password)
+                .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
+    DriverManager.getConnection(url).close();
+    store.runShell(
+        "URL='" + url.substring("jdbc:".length()) + "'; " + readDocumentedCommand("pg_dump"));
   }
 }

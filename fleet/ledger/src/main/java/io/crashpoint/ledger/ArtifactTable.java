@@ -3,17 +3,27 @@ package io.crashpoint.ledger;
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.GroupCommit;
 import io.crashpoint.ledger.database.Transaction;
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Enumeration;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Stores jars, snapshots and output files by the SHA-256 hash of their content. */
 public final class ArtifactTable {
+  /** The size of each part but the last of a file that is too large for one request. */
+  public static final int PART_BYTES = 32 << 20;
+
   /** Bounds the time for which a transaction of uploads delays the scheduler. */
   private static final int MAX_GROUP_BYTES = 2 << 20;
 
@@ -106,6 +116,96 @@ public final class ArtifactTable {
                 > 0);
   }
 
+  /**
+   * Lets the hash of their concatenation name the artifacts {@code partHashes}, for as long as all
+   * of them exist. Returns that hash.
+   */
+  public String joinParts(List<String> partHashes) {
+    MessageDigest digest = createDigest();
+    for (int index = 0; index < partHashes.size(); index++) {
+      String partHash = checkHash(partHashes.get(index));
+      byte[] part = findArtifact(partHash).orElseThrow(() -> createMissingException(partHash));
+      // With one split for each content, a repetition cannot replace parts that a campaign retains.
+      if (part.length == 0
+          || part.length > PART_BYTES
+          || (part.length < PART_BYTES && index < partHashes.size() - 1)) {
+        throw new IllegalArgumentException(
+            "part %s has %s bytes, expected %s, or fewer in the last part"
+                .formatted(index, part.length, PART_BYTES));
+      }
+      digest.update(part);
+    }
+    String hash = HexFormat.of().formatHex(digest.digest());
+    database.runTransaction(
+        transaction ->
+            transaction.executeBatch(
+                "INSERT INTO artifact_part VALUES (?, ?, ?) ON CONFLICT (hash, part_index) DO UPDATE SET part_hash = excluded.part_hash",
+                IntStream.range(0, partHashes.size())
+                    .mapToObj(index -> new Object[] {hash, index, partHashes.get(index)})
+                    .toList()));
+    return hash;
+  }
+
+  /**
+   * Returns the content of an artifact or of its parts, of which it holds one at a time.
+   *
+   * @param loader {@link #findArtifact(String)}, or a cache of it
+   */
+  @SuppressWarnings("JdkObsolete") // SequenceInputStream needs an Enumeration.
+  public Optional<InputStream> openArtifact(
+      String hash, Function<String, Optional<byte[]>> loader) {
+    Optional<byte[]> content = loader.apply(hash);
+    if (content.isPresent()) {
+      return content.map(ByteArrayInputStream::new);
+    }
+    Iterator<String> partHashes =
+        database.runTransaction(transaction -> listParts(transaction, hash)).iterator();
+    if (!partHashes.hasNext()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new SequenceInputStream(
+            new Enumeration<InputStream>() {
+              @Override
+              public boolean hasMoreElements() {
+                return partHashes.hasNext();
+              }
+
+              @Override
+              public InputStream nextElement() {
+                String partHash = partHashes.next();
+                return new ByteArrayInputStream(
+                    loader.apply(partHash).orElseThrow(() -> createMissingException(partHash)));
+              }
+            }));
+  }
+
+  private static List<String> listParts(Transaction transaction, String hash) throws SQLException {
+    return transaction.queryRows(
+        "SELECT part_hash FROM artifact_part WHERE hash = ? ORDER BY part_index",
+        row -> row.getString(1),
+        hash);
+  }
+
+  private static IllegalArgumentException createMissingException(String hash) {
+    return new IllegalArgumentException(
+        "the ledger lacks the artifact " + hash + "; submit the campaign again");
+  }
+
+  /** Like {@link #retainArtifact}, also for the parts of {@code hash}; throws if one is missing. */
+  static void retainSubmittedArtifact(Transaction transaction, String campaignId, String hash)
+      throws SQLException {
+    List<String> partHashes = listParts(transaction, hash);
+    for (String storedHash : partHashes.isEmpty() ? List.of(hash) : partHashes) {
+      if (transaction
+          .queryFirst("SELECT 1 FROM artifact WHERE hash = ?", row -> true, storedHash)
+          .isEmpty()) {
+        throw createMissingException(storedHash);
+      }
+      retainArtifact(transaction, campaignId, storedHash);
+    }
+  }
+
   static int retainArtifact(Transaction transaction, String campaignId, String hash)
       throws SQLException {
     return transaction.executeUpdate(RETAIN_STATEMENT, hash, campaignId);
@@ -126,7 +226,7 @@ public final class ArtifactTable {
 
   /**
    * Returns the contents of the first of {@code hashes}, from one transaction. The page ends before
-   * an unknown hash, and once it has {@link #MAX_PAGE_BYTES}.
+   * an unknown hash or one of parts, and once it has {@link #MAX_PAGE_BYTES}.
    */
   public List<byte[]> findArtifactPage(List<String> hashes) {
     hashes.forEach(ArtifactTable::checkHash);

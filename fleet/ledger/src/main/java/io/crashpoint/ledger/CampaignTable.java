@@ -100,15 +100,7 @@ public final class CampaignTable {
               "INSERT INTO specification VALUES (?, ?)", id, submission.specification());
           transaction.executeUpdate("INSERT INTO merge_result (campaign_id) VALUES (?)", id);
           for (String hash : submission.artifactHashes()) {
-            if (transaction
-                .queryFirst("SELECT 1 FROM artifact WHERE hash = ?", row -> true, hash)
-                .isEmpty()) {
-              throw new IllegalArgumentException(
-                  "the ledger lacks the artifact "
-                      + hash
-                      + ", so no worker could run the campaign; submit it again");
-            }
-            ArtifactTable.retainArtifact(transaction, id, hash);
+            ArtifactTable.retainSubmittedArtifact(transaction, id, hash);
           }
           RunningCampaign campaign =
               Objects.requireNonNull(RunningCampaign.loadCampaigns(transaction, checkerId).get(id));
@@ -310,6 +302,8 @@ public final class CampaignTable {
         maxUploadMillis,
         maxUploadMillis,
         DELETED_ARTIFACTS_PER_TRANSACTION);
+    repeatDeletion(
+        "DELETE FROM artifact_part WHERE hash IN (SELECT part.hash FROM artifact_part part WHERE NOT EXISTS (SELECT 1 FROM artifact WHERE artifact.hash = part.part_hash))");
   }
 
   /**

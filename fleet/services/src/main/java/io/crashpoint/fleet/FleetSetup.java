@@ -16,9 +16,12 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Writes a fleet's secrets and first state, in one subdirectory for each kind of machine. */
 public final class FleetSetup {
+  private static final List<String> ROLES = List.of("worker", "submitter");
+
   private final Path directory;
   private final Path coordinatorDirectory;
 
@@ -46,6 +49,26 @@ public final class FleetSetup {
     }
   }
 
+  /**
+   * Throws {@link IllegalArgumentException} if {@link #createSecrets} would replace a token that
+   * has been handed out, as it would after the coordinator's directory was moved away.
+   */
+  public void checkTokens() {
+    for (String role : ROLES) {
+      Path tokenFile = coordinatorDirectory.resolve(role + ".token");
+      Path environmentFile = directory.resolve(role).resolve("token.env");
+      if (Files.exists(environmentFile) && !Files.exists(tokenFile)) {
+        throw new IllegalArgumentException(
+            tokenFile
+                + " is missing; copy "
+                + coordinatorDirectory
+                + " back from a coordinator, or delete "
+                + environmentFile
+                + " to generate a new token");
+      }
+    }
+  }
+
   /** Creates the tokens and a certificate for {@code hosts}, but keeps those that exist. */
   public void createSecrets(List<String> hosts) throws IOException, InterruptedException {
     Path certificateFile = coordinatorDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE);
@@ -53,7 +76,7 @@ public final class FleetSetup {
       Certificates.createCertificate(
           certificateFile, coordinatorDirectory.resolve(CoordinatorSettings.KEY_FILE), hosts);
     }
-    for (String role : List.of("worker", "submitter")) {
+    for (String role : ROLES) {
       Path roleDirectory = PrivateDirectories.createDirectory(directory.resolve(role));
       AccessToken token =
           AccessToken.readOrCreateFile(coordinatorDirectory.resolve(role + ".token"));
@@ -64,6 +87,16 @@ public final class FleetSetup {
           roleDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE),
           Files.readString(certificateFile));
     }
+  }
+
+  /** Returns whether {@link #createSecrets} would generate nothing. */
+  public boolean hasSecrets() {
+    return Stream.of(
+            CoordinatorSettings.CERTIFICATE_FILE,
+            CoordinatorSettings.WORKER_TOKEN_FILE,
+            CoordinatorSettings.SUBMITTER_TOKEN_FILE)
+        .map(coordinatorDirectory::resolve)
+        .allMatch(Files::exists);
   }
 
   public Path locateReplica(int memberId) {

@@ -3,11 +3,13 @@ package io.crashpoint.ledger.database;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -107,5 +109,29 @@ public final class SqliteFiles {
       }
     }
     return true;
+  }
+
+  /**
+   * Locks the SQLite ledger {@code url} for this coordinator, until the result is closed. Returns
+   * null for any other URL. SQLite's own lock cannot be taken from a process that is paused in a
+   * transaction, so a second coordinator could stop the first.
+   */
+  public static @Nullable FileChannel lockLedger(String url) throws IOException {
+    Path file = findFile(url);
+    if (file == null) {
+      return null;
+    }
+    FileChannel channel =
+        FileChannel.open(
+            Path.of((Files.exists(file) ? file.toRealPath() : file) + ".lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IllegalArgumentException(
+          file
+              + " is in use by another coordinator; several coordinators need a replicated ledger or PostgreSQL");
+    }
+    return channel;
   }
 }

@@ -33,7 +33,7 @@ final class CampaignRoutes {
   }
 
   void submitCampaign(Context context) {
-    Submission submission = Codec.decodeValue(context.bodyAsBytes(), Submission.class);
+    Submission submission = Codec.decodeRequest(context.bodyAsBytes(), Submission.class);
     context.result(
         Codec.encodeValue(
             ledger
@@ -68,7 +68,7 @@ final class CampaignRoutes {
   }
 
   void sendArtifactPage(Context context) {
-    List<String> hashes = List.of(Codec.decodeValue(context.bodyAsBytes(), String[].class));
+    List<String> hashes = List.of(Codec.decodeRequest(context.bodyAsBytes(), String[].class));
     List<byte[]> page = ledger.artifacts().findArtifactPage(hashes);
     if (page.isEmpty() && !hashes.isEmpty()) {
       throw new NotFoundResponse("no artifact has the hash " + hashes.get(0));

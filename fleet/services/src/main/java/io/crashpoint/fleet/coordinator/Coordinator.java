@@ -203,17 +203,26 @@ public final class Coordinator implements AutoCloseable {
         "/v1/work/campaigns/{id}/artifacts",
         Permission.WORK,
         uploads::saveCampaignArtifact);
+    addWriteRoute(config, "/v1/work/artifacts/join", Permission.WORK, uploads::joinParts);
     addReadRoute(config, "/v1/work/artifacts/{hash}", Permission.WORK, work::sendArtifact);
   }
 
   private void addCampaignRoutes(JavalinConfig config, UploadRoutes uploads) {
     CampaignRoutes campaigns = new CampaignRoutes(ledger, dispatcher, checkerId);
     addWriteRoute(config, "/v1/artifacts", Permission.SUBMIT, uploads::saveArtifact);
+    addWriteRoute(config, "/v1/artifacts/join", Permission.SUBMIT, uploads::joinParts);
     addWriteRoute(config, "/v1/artifacts/{hash}/renew", Permission.SUBMIT, uploads::renewArtifact);
-    addWriteRoute(config, "/v1/artifact-pages", Permission.READ, campaigns::sendArtifactPage);
+    addWriteRoute(
+        config,
+        "/v1/artifact-pages",
+        Permission.READ,
+        uploads.limitMemory(campaigns::sendArtifactPage));
     addReadRoute(config, "/v1/artifacts/{hash}", Permission.READ, work::sendArtifact);
     addWriteRoute(
-        config, "/v1/campaigns", Permission.SUBMIT, requireChecker(campaigns::submitCampaign));
+        config,
+        "/v1/campaigns",
+        Permission.SUBMIT,
+        requireChecker(uploads.limitMemory(campaigns::submitCampaign)));
     addReadRoute(
         config, "/v1/campaigns", Permission.READ, refuseOtherChecker(campaigns::listCampaigns));
     String path = "/v1/campaigns/{id}";

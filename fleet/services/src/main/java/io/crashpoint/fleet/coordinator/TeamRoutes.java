@@ -22,7 +22,7 @@ final class TeamRoutes {
 
   void createToken(Context context) {
     TeamToken token =
-        teams.createToken(Codec.decodeValue(context.bodyAsBytes(), TeamToken.Request.class));
+        teams.createToken(Codec.decodeRequest(context.bodyAsBytes(), TeamToken.Request.class));
     LOG.info("created token {} of team {}", token.getId(), token.team().name());
     context.result(Codec.encodeValue(token));
   }
@@ -32,7 +32,7 @@ final class TeamRoutes {
   }
 
   void revokeToken(Context context) {
-    String id = Codec.decodeValue(context.bodyAsBytes(), String.class);
+    String id = Codec.decodeRequest(context.bodyAsBytes(), String.class);
     teams.revokeToken(id);
     LOG.info("revoked token {}", id);
     context.result(Codec.encodeValue(id));
@@ -41,7 +41,8 @@ final class TeamRoutes {
   void changeLimits(Context context) {
     context.result(
         Codec.encodeValue(
-            teams.changeLimits(Codec.decodeValue(context.bodyAsBytes(), TeamTable.Limits.class))));
+            teams.changeLimits(
+                Codec.decodeRequest(context.bodyAsBytes(), TeamTable.Limits.class))));
   }
 
   /** The values are the ledger's, so every coordinator answers with the same ones. */

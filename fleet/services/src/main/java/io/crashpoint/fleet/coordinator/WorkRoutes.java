@@ -16,12 +16,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** The requests of workers. */
 final class WorkRoutes implements AutoCloseable {
@@ -45,7 +47,7 @@ final class WorkRoutes implements AutoCloseable {
    * All workers ask for the same values at once. One request loads each, and the others wait for
    * it.
    */
-  private final Cache<String, byte[]> artifacts =
+  private final Cache<String, byte @Nullable []> artifacts =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_ARTIFACT_BYTES)
           .weigher((String hash, byte[] content) -> content.length)
@@ -129,7 +131,7 @@ final class WorkRoutes implements AutoCloseable {
   private Exchange.Request readRequest(Context context, int permitCount) {
     Exchange.Request request = null;
     try {
-      request = Codec.decodeValue(context.bodyAsBytes(), Exchange.Request.class);
+      request = Codec.decodeRequest(context.bodyAsBytes(), Exchange.Request.class);
       return request;
     } finally {
       if (request == null) {
@@ -165,14 +167,17 @@ final class WorkRoutes implements AutoCloseable {
   }
 
   void sendArtifact(Context context) {
+    String hash = context.pathParam("hash");
     context.result(
-        artifacts.get(
-            context.pathParam("hash"),
-            hash ->
-                ledger
-                    .artifacts()
-                    .findArtifact(hash)
-                    .orElseThrow(() -> new NotFoundResponse("no artifact has the hash " + hash))));
+        ledger
+            .artifacts()
+            .openArtifact(hash, this::loadArtifact)
+            .orElseThrow(() -> new NotFoundResponse("no artifact has the hash " + hash)));
+  }
+
+  private Optional<byte[]> loadArtifact(String hash) {
+    return Optional.ofNullable(
+        artifacts.get(hash, key -> ledger.artifacts().findArtifact(key).orElse(null)));
   }
 
   @Override

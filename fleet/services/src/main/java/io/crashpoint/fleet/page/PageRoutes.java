@@ -11,6 +11,7 @@ import io.crashpoint.ledger.message.CampaignStatus;
 import io.crashpoint.task.history.History;
 import io.javalin.http.Context;
 import io.javalin.http.NotFoundResponse;
+import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -120,13 +121,14 @@ public final class PageRoutes {
    * script.
    */
   public void sendFile(Context context, String path) {
-    byte[] content =
+    InputStream content =
         ledger
             .campaigns()
             .findCampaign(context.pathParam("id"))
             .map(CampaignStatus::outcome)
             .map(outcome -> outcome.files().get(path))
-            .flatMap(ledger.artifacts()::findArtifact)
+            .flatMap(
+                hash -> ledger.artifacts().openArtifact(hash, ledger.artifacts()::findArtifact))
             .orElseThrow(
                 () -> new NotFoundResponse("the ledger has no such file of this campaign"));
     context

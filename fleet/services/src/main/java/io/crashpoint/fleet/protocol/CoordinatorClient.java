@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,7 +59,7 @@ public final class CoordinatorClient {
   private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(60);
 
   /** The leader writes a snapshot of the whole ledger before it sends the first byte. */
-  private static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(10);
+  public static final Duration BACKUP_TIMEOUT = Duration.ofMinutes(10);
 
   private static final int MIN_UPLINK_BYTES_PER_SECOND = 1_000;
   private static final int MIN_TIMEOUT_EXTENSION_SECONDS = 10;
@@ -207,7 +208,12 @@ public final class CoordinatorClient {
   /** Returns the contents of the first of {@code hashes}; at least one. */
   public List<byte[]> fetchArtifactPage(List<String> hashes)
       throws IOException, InterruptedException {
-    byte[][] page = postValue("artifact-pages", hashes, byte[][].class);
+    byte[][] page;
+    try {
+      page = postValue("artifact-pages", hashes, byte[][].class);
+    } catch (NotFoundException unknownOrInParts) {
+      return List.of(fetchArtifact(hashes.get(0)));
+    }
     for (int index = 0; index < page.length; index++) {
       checkContent(hashes.get(index), page[index]);
     }
@@ -223,12 +229,31 @@ public final class CoordinatorClient {
 
   /** Returns the content hash. The ledger keeps the artifact only if a submission names it. */
   public String uploadArtifact(byte[] content) throws IOException, InterruptedException {
+    if (content.length > MAX_REQUEST_BYTES) {
+      return postValue("artifacts/join", uploadParts(content, this::uploadArtifact), String.class);
+    }
     String hash = ArtifactTable.computeHash(content);
     if (renewArtifact(hash)) {
       return hash;
     }
     return Codec.decodeValue(
         sendRequest("POST", "artifacts", content, TRANSFER_TIMEOUT), String.class);
+  }
+
+  private interface PartUpload {
+    String uploadPart(byte[] part) throws IOException, InterruptedException;
+  }
+
+  /** Returns the hashes for {@link ArtifactTable#joinParts}. */
+  private static List<String> uploadParts(byte[] content, PartUpload upload)
+      throws IOException, InterruptedException {
+    List<String> partHashes = new ArrayList<>();
+    for (int start = 0; start < content.length; ) {
+      int end = start + Math.min(ArtifactTable.PART_BYTES, content.length - start);
+      partHashes.add(upload.uploadPart(Arrays.copyOfRange(content, start, end)));
+      start = end;
+    }
+    return partHashes;
   }
 
   private boolean renewArtifact(String hash) throws IOException, InterruptedException {
@@ -245,6 +270,12 @@ public final class CoordinatorClient {
   /** Returns the content hash. The ledger keeps the artifact as long as the campaign. */
   public String uploadArtifact(String campaignId, byte[] content)
       throws IOException, InterruptedException {
+    if (content.length > MAX_REQUEST_BYTES) {
+      return postValue(
+          ARTIFACT_PATH + "join",
+          uploadParts(content, part -> uploadArtifact(campaignId, part)),
+          String.class);
+    }
     return Codec.decodeValue(
         sendRequest(
             "POST",
@@ -368,9 +399,9 @@ public final class CoordinatorClient {
       throws IOException, InterruptedException {
     if (body.length > MAX_REQUEST_BYTES) {
       throw new IllegalArgumentException(
-          "cannot upload "
+          "cannot send "
               + body.length
-              + " bytes: the fleet's limit for one jar or other file is "
+              + " bytes: the fleet's limit for one request is "
               + MAX_REQUEST_BYTES);
     }
     return sendRequest(

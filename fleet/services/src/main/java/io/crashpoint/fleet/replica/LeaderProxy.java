@@ -13,8 +13,10 @@ import io.javalin.http.Handler;
 import io.javalin.http.HandlerType;
 import io.javalin.http.ServiceUnavailableResponse;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -31,13 +33,14 @@ final class LeaderProxy implements Handler {
   private static final String ARTIFACT_PATH =
       CoordinatorClient.API_PATH + CoordinatorClient.ARTIFACT_PATH;
   private static final Set<String> LOCAL_PATHS =
-      Set.of(
-          "/health",
-          "/metrics",
-          CoordinatorClient.API_PATH + CoordinatorClient.EXCHANGE_PATH,
-          CoordinatorClient.API_PATH + CoordinatorClient.BACKUP_PATH);
+      Set.of("/health", "/metrics", CoordinatorClient.API_PATH + CoordinatorClient.EXCHANGE_PATH);
   private static final Set<String> CONNECTION_HEADERS =
       Set.of("connection", "content-length", "date", "transfer-encoding");
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+  /** The status with which Jetty closes the connection, so that a client sees a truncated body. */
+  private static final int ABORT_STATUS = -1;
+
   private static final int MAX_READ_COUNT = 64;
   private static final long QUEUE_TIMEOUT_SECONDS = 2;
 
@@ -55,33 +58,29 @@ final class LeaderProxy implements Handler {
   }
 
   @Override
-  public void handle(Context context) throws InterruptedException {
+  public void handle(Context context) throws IOException, InterruptedException {
     Leadership leadership = database.getLeadership();
     if (leadership.leaderId() < 0
         || leadership.leaderId() == database.getMembership().memberId()
         || isLocal(context)) {
       return;
     }
-    boolean hasBody = context.method().equals(HandlerType.POST);
-    if (hasBody && hasTeamToken(context) && !verifyTeamToken(context, leadership)) {
-      context.skipRemainingHandlers();
-      return;
-    }
-    Semaphore permits = hasBody ? bodyBytePermits : readPermits;
-    long length = context.req().getContentLengthLong();
-    int permitCount =
-        !hasBody ? 1 : length < 0 ? CoordinatorClient.MAX_REQUEST_BYTES : (int) length;
-    if (!permits.tryAcquire(permitCount, QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-      throw new ServiceUnavailableResponse("too many requests wait for the leader");
-    }
     try {
-      forwardRequest(context, leadership, hasBody ? context.bodyAsBytes() : new byte[0]);
-      context.skipRemainingHandlers();
+      if (!context.method().equals(HandlerType.POST)
+          || !hasTeamToken(context)
+          || verifyTeamToken(context, leadership)) {
+        try (StreamedBody body = new StreamedBody()) {
+          copyResponse(forwardRequest(context, leadership, body), body, context, leadership);
+        }
+      }
     } catch (IOException exception) {
-      throw new LedgerException("leader", exception);
-    } finally {
-      permits.release(permitCount);
+      if (!context.res().isCommitted()) {
+        context.res().reset();
+        throw new LedgerException("leader", exception);
+      }
+      context.res().sendError(ABORT_STATUS);
     }
+    context.skipRemainingHandlers();
   }
 
   private static boolean hasTeamToken(Context context) {
@@ -90,16 +89,17 @@ final class LeaderProxy implements Handler {
 
   /** Asks the leader before the body is buffered, and answers with its refusal if there is one. */
   private boolean verifyTeamToken(Context context, Leadership leadership)
-      throws InterruptedException {
-    try {
-      HttpResponse<byte[]> response =
-          peers.forwardRequest(leadership, createRequest(context), Coordinator.TOKEN_CHECK_PATH);
-      if (response.statusCode() != 200) {
-        context.status(response.statusCode()).result(response.body());
+      throws IOException, InterruptedException {
+    try (StreamedBody body = new StreamedBody()) {
+      HttpResponse<?> response =
+          peers.forwardRequest(
+              leadership, createRequest(context), Coordinator.TOKEN_CHECK_PATH, IDLE_TIMEOUT, body);
+      if (response.statusCode() == 200) {
+        body.transferTo(OutputStream.nullOutputStream(), IDLE_TIMEOUT, leadership.end());
+      } else {
+        copyResponse(response, body, context, leadership);
       }
       return response.statusCode() == 200;
-    } catch (IOException exception) {
-      throw new LedgerException("leader", exception);
     }
   }
 
@@ -130,21 +130,42 @@ final class LeaderProxy implements Handler {
         && database.getFileReplicator().getFiles().hasFile(path.substring(ARTIFACT_PATH.length()));
   }
 
-  private void forwardRequest(Context context, Leadership leadership, byte[] body)
+  /** Returns with the response's head, and then holds no permit: a slow client delays no other. */
+  private HttpResponse<?> forwardRequest(
+      Context context, Leadership leadership, StreamedBody responseBody)
       throws IOException, InterruptedException {
-    HttpRequest.Builder request =
-        createRequest(context)
-            .method(context.req().getMethod(), HttpTransfer.createPublisher(body, () -> {}));
-    String query = context.queryString();
-    HttpResponse<byte[]> response =
-        peers.forwardRequest(
-            leadership,
-            request,
-            // A browser leaves some characters in a query that java.net.URI refuses.
-            Pattern.compile("[\"<>\\\\^`{|} \\[\\]]")
-                .matcher(context.path() + (query == null ? "" : "?" + query))
-                .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0))));
-    context.status(response.statusCode()).result(response.body());
+    boolean hasBody = context.method().equals(HandlerType.POST);
+    Semaphore permits = hasBody ? bodyBytePermits : readPermits;
+    long length = context.req().getContentLengthLong();
+    int permitCount =
+        !hasBody ? 1 : length < 0 ? CoordinatorClient.MAX_REQUEST_BYTES : (int) length;
+    if (!permits.tryAcquire(permitCount, QUEUE_TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
+      throw new ServiceUnavailableResponse("too many requests wait for the leader");
+    }
+    try {
+      byte[] body = hasBody ? context.bodyAsBytes() : new byte[0];
+      String query = context.queryString();
+      return peers.forwardRequest(
+          leadership,
+          createRequest(context)
+              .method(context.req().getMethod(), HttpTransfer.createPublisher(body, () -> {})),
+          // A browser leaves some characters in a query that java.net.URI refuses.
+          Pattern.compile("[\"<>\\\\^`{|} \\[\\]]")
+              .matcher(context.path() + (query == null ? "" : "?" + query))
+              .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0))),
+          context.path().equals(CoordinatorClient.API_PATH + CoordinatorClient.BACKUP_PATH)
+              ? CoordinatorClient.BACKUP_TIMEOUT
+              : IDLE_TIMEOUT,
+          responseBody);
+    } finally {
+      permits.release(permitCount);
+    }
+  }
+
+  private static void copyResponse(
+      HttpResponse<?> response, StreamedBody body, Context context, Leadership leadership)
+      throws IOException, InterruptedException {
+    context.status(response.statusCode());
     response
         .headers()
         .map()
@@ -154,5 +175,6 @@ final class LeaderProxy implements Handler {
                 context.header(name, String.join(", ", values));
               }
             });
+    body.transferTo(context.res().getOutputStream(), IDLE_TIMEOUT, leadership.end());
   }
 }

@@ -125,21 +125,29 @@ final class PeerClient implements ReplicaPeers {
                 startRequest(
                     leadership.leaderId(),
                     "POST",
-                    "cycles",
+                    "cycles?member=" + membership.memberId(),
                     Codec.encodeValue(batch),
                     TRANSFER_TIMEOUT),
                 leadership.end())),
         Scheduler.Cycle.class);
   }
 
-  /** Sends a client's request, with the client's own credentials, to the leader. */
-  HttpResponse<byte[]> forwardRequest(
-      Leadership leadership, HttpRequest.Builder request, String pathAndQuery)
+  /**
+   * Sends a client's request, with the client's own credentials, to the leader. {@code timeout}
+   * ends with the response's head, and {@code body} receives the rest.
+   */
+  HttpResponse<?> forwardRequest(
+      Leadership leadership,
+      HttpRequest.Builder request,
+      String pathAndQuery,
+      Duration timeout,
+      StreamedBody body)
       throws IOException, InterruptedException {
     return waitForResponse(
         startRequest(
             request.uri(URI.create(urls.get(leadership.leaderId()) + pathAndQuery)),
-            TRANSFER_TIMEOUT.multipliedBy(2)),
+            timeout,
+            head -> body),
         leadership.end());
   }
 
@@ -153,12 +161,17 @@ final class PeerClient implements ReplicaPeers {
         timeout);
   }
 
-  /** The timeout of the HTTP client itself would not cover the body of the response. */
   private CompletableFuture<HttpResponse<byte[]>> startRequest(
       HttpRequest.Builder request, Duration timeout) {
-    CompletableFuture<HttpResponse<byte[]>> exchange =
-        httpClient.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-    CompletableFuture<HttpResponse<byte[]>> response =
+    return startRequest(request, timeout, HttpResponse.BodyHandlers.ofByteArray());
+  }
+
+  /** The timeout of the HTTP client itself would not cover the body of the response. */
+  private <T> CompletableFuture<HttpResponse<T>> startRequest(
+      HttpRequest.Builder request, Duration timeout, HttpResponse.BodyHandler<T> bodyHandler) {
+    CompletableFuture<HttpResponse<T>> exchange =
+        httpClient.sendAsync(request.build(), bodyHandler);
+    CompletableFuture<HttpResponse<T>> response =
         exchange.copy().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     var unused =
         response.exceptionally(
@@ -170,8 +183,8 @@ final class PeerClient implements ReplicaPeers {
   }
 
   /** Abandons the request once {@code abort} completes. */
-  private static HttpResponse<byte[]> waitForResponse(
-      CompletableFuture<HttpResponse<byte[]>> response, CompletableFuture<?> abort)
+  private static <T> HttpResponse<T> waitForResponse(
+      CompletableFuture<HttpResponse<T>> response, CompletableFuture<?> abort)
       throws IOException, InterruptedException {
     try {
       CompletableFuture.anyOf(response, abort).get();

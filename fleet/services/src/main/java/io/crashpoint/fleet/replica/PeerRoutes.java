@@ -20,8 +20,10 @@ final class PeerRoutes {
 
   private final ReplicatedDatabase database;
   private final AccessToken token;
+  private final PeerContacts contacts;
 
-  PeerRoutes(ReplicatedDatabase database, AccessToken token) {
+  PeerRoutes(ReplicatedDatabase database, AccessToken token, PeerContacts contacts) {
+    this.contacts = contacts;
     this.database = database;
     this.token = token;
   }
@@ -43,11 +45,22 @@ final class PeerRoutes {
         requireToken(
             context -> {
               Coordinator.checkBuild(context, checkerId);
-              // A batch may exceed the limit of one request, which bodyAsBytes enforces.
-              byte[] batch = context.req().getInputStream().readAllBytes();
-              context.result(
-                  Codec.encodeValue(
-                      scheduler.apply(Codec.decodeValue(batch, Scheduler.Batch.class))));
+              int memberId =
+                  context
+                      .queryParamAsClass("member", Integer.class)
+                      .check(
+                          database.getMembership().listPeerIds()::contains, "must be a peer's id")
+                      .get();
+              contacts.startRequest(memberId);
+              try {
+                // A batch may exceed the limit of one request, which bodyAsBytes enforces.
+                byte[] batch = context.req().getInputStream().readAllBytes();
+                context.result(
+                    Codec.encodeValue(
+                        scheduler.apply(Codec.decodeValue(batch, Scheduler.Batch.class))));
+              } finally {
+                contacts.endRequest(memberId);
+              }
             }));
   }
 

@@ -44,6 +44,7 @@ public final class Replica implements Replication {
 
   private static final long RETRY_DELAY_MILLIS = 50;
   private static final long CONNECT_INTERVAL_MILLIS = 100;
+  private static final long CONTACT_INTERVAL_MILLIS = 250;
   private static final long FILE_SYNC_INTERVAL_MILLIS = 2_000;
   private static final long STANDBY_INTERVAL_MILLIS = 5_000;
   private static final int MAX_QUEUED_BYTES = 32 << 20;
@@ -53,6 +54,7 @@ public final class Replica implements Replication {
   private final String checkerId;
   private final AccessToken peerToken;
   private final PeerClient peers;
+  private final PeerContacts contacts;
   private final EventLoopGroup eventLoops =
       new MultiThreadIoEventLoopGroup(
           2, new DefaultThreadFactory("raft-network", true), NioIoHandler.newFactory());
@@ -78,6 +80,7 @@ public final class Replica implements Replication {
     this.settings = settings;
     this.checkerId = checkerId;
     Membership membership = new Membership(config.clusterId(), memberId, config.replicas().size());
+    contacts = new PeerContacts(membership, System::nanoTime);
     boolean https = settings.tls() != null;
     List<URI> urls = config.replicas().stream().map(member -> member.formatUrl(https)).toList();
     urls.forEach(CoordinatorClient::checkUrl);
@@ -121,6 +124,10 @@ public final class Replica implements Replication {
         });
     new BackgroundLoop("raft-connect", CONNECT_INTERVAL_MILLIS, connections::connectToPeers);
     new BackgroundLoop("peer-standby", STANDBY_INTERVAL_MILLIS, peers::refreshConnections);
+    new BackgroundLoop(
+        "peer-contacts",
+        CONTACT_INTERVAL_MILLIS,
+        () -> database.reportStall(contacts.measureSilenceMillis(database.getLeadership())));
     new BackgroundLoop("files", FILE_SYNC_INTERVAL_MILLIS, database::synchronizeFiles);
   }
 
@@ -179,11 +186,11 @@ public final class Replica implements Replication {
   @Override
   public void addRoutes(JavalinConfig config, Scheduler scheduler) {
     config.routes.before(new LeaderProxy(database, peers, settings));
-    new PeerRoutes(database, peerToken)
+    new PeerRoutes(database, peerToken, contacts)
         .addRoutes(config, checkerId, batch -> runLocalCycle(scheduler, batch));
   }
 
-  /** A follower answers 503, and the client then asks the next coordinator. */
+  /** A follower forwards the request instead. */
   @Override
   public void sendBackup(Context context) throws IOException {
     database.writeBackup(context.res().getOutputStream());

@@ -122,7 +122,9 @@ final class CoordinatorTest {
     restartWithoutTls();
     byte[] oversized = new byte[CoordinatorClient.MAX_REQUEST_BYTES + 1];
     assertThatThrownBy(
-            () -> createClient(settings.submitterToken(), CHECKER_ID).uploadArtifact(oversized))
+            () ->
+                createClient(settings.submitterToken(), CHECKER_ID)
+                    .postValue("campaigns", oversized, String.class))
         .hasMessageContaining("the fleet's limit");
     // The coordinator may close the connection before the whole body is sent.
     assertThat(
