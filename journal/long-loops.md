@@ -43,7 +43,7 @@ A library may await a slowed loop with its own timeout, and then fail. Unlike a 
 | Execute the run again, and take that verdict | Not built. Any change of timing hides some real races, and stored findings would pass |
 | Execute it again, and use that only as evidence | Chosen: `SlowLoopCheck` |
 
-The second execution equals the first until the loops become slow, gives each a trial, and ends 5 s after the time of the failure. The failure stands unless it
+The second execution equals the first until the first slow loop began, gives each loop a trial after 1 ms of suspension, and ends 5 s after the time of the failure. The failure stands unless it
 disappears and some loop ends by its own computation. A wait ends only at the start of a slice, which tells the two apart.
 A shared budget let an endless loop take that of a finite one, so each loop's name now has its own.
 

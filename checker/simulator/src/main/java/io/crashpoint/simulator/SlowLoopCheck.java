@@ -82,6 +82,8 @@ final class SlowLoopCheck implements FaultPolicy {
   /** A recovery that hangs or stalls has had its loops tried in the run itself. */
   private static boolean isStopOrException(Violation violation) {
     return violation.rule() == Rule.NODE_FAILED
+        || violation.rule() == Rule.BACKUP_TOOL_FAILED
+        || violation.rule() == Rule.WORKLOAD_INVARIANT
         || (violation.rule() == Rule.CANNOT_RESTART
             && Stream.of(SubCase.RECOVERY_STOPPED, SubCase.RECOVERY_THREW)
                 .anyMatch(subCase -> subCase.getId().equals(violation.cause())));

@@ -3,6 +3,7 @@ package io.crashpoint.sandbox.concurrent;
 import io.crashpoint.sandbox.runtime.ConsoleStream;
 import io.crashpoint.sandbox.runtime.Overrides;
 import io.crashpoint.sandbox.runtime.Replaces;
+import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.threads.StaticFields;
 import io.crashpoint.sandbox.threads.ThreadScheduler;
 import java.io.IOException;
@@ -16,7 +17,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.logging.Formatter;
+import java.util.logging.LogRecord;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hides the frames of the JDK and of the checker from a target. They differ between JDKs, and
@@ -38,6 +42,12 @@ public final class PortableStackTraces {
           "io.crashpoint.simulator.node.IsolatedNode",
           "io.crashpoint.simulator.Simulation");
 
+  /**
+   * Stands for the hidden frames in which an exception was created. Code tests for such a frame.
+   */
+  private static final StackTraceElement JDK_FRAME =
+      new StackTraceElement("java.lang.Throwable", "<jdk>", null, -1);
+
   private PortableStackTraces() {}
 
   @Replaces(Throwable.class)
@@ -55,6 +65,35 @@ public final class PortableStackTraces {
   @Replaces(Throwable.class)
   public static void printStackTrace(Throwable exception, PrintWriter writer) {
     ConsoleStream.printStackTrace(selectPrintable(exception, "PrintWriter"), writer);
+  }
+
+  /** Replaces {@code super.printStackTrace(stream)} where that is the JDK's method. */
+  public static void printSuperStackTrace(Throwable exception, PrintStream stream) {
+    ConsoleStream.printStackTrace(PrintableCopy.create(exception, new IdentityHashMap<>()), stream);
+  }
+
+  /** Replaces {@code super.printStackTrace(writer)} where that is the JDK's method. */
+  public static void printSuperStackTrace(Throwable exception, PrintWriter writer) {
+    ConsoleStream.printStackTrace(PrintableCopy.create(exception, new IdentityHashMap<>()), writer);
+  }
+
+  @Replaces(Formatter.class)
+  public static String format(Formatter formatter, LogRecord entry) {
+    Throwable exception = entry.getThrown();
+    if (exception == null || Sandbox.isTargetClass(formatter.getClass())) {
+      return formatter.format(entry);
+    }
+    entry.setThrown(PrintableCopy.create(exception, new IdentityHashMap<>()));
+    try {
+      return formatter.format(entry);
+    } finally {
+      entry.setThrown(exception);
+    }
+  }
+
+  /** Filters the result of a {@code replaceObject}, which may be an exception's frames. */
+  public static @Nullable Object filterSerialized(@Nullable Object object) {
+    return object instanceof StackTraceElement[] frames ? filterFrames(frames) : object;
   }
 
   @Replaces(StackWalker.class)
@@ -75,19 +114,28 @@ public final class PortableStackTraces {
   static StackTraceElement[] captureThreadStack() {
     return Stream.concat(
             Stream.of(new StackTraceElement("java.lang.Thread", "getStackTrace", null, -1)),
-            Arrays.stream(getStackTrace(new Throwable())))
+            Arrays.stream(getStackTrace(new Throwable())).skip(1))
         .toArray(StackTraceElement[]::new);
   }
 
   private static <T> Stream<T> selectVisible(Stream<T> frames, Function<T, String> className) {
     return frames
         .takeWhile(frame -> !ENTRY_CLASSES.contains(className.apply(frame)))
-        .filter(frame -> HIDDEN_PREFIXES.stream().noneMatch(className.apply(frame)::startsWith));
+        .filter(frame -> !isHidden(className.apply(frame)));
+  }
+
+  private static boolean isHidden(String className) {
+    return HIDDEN_PREFIXES.stream().anyMatch(className::startsWith);
   }
 
   private static StackTraceElement[] filterFrames(StackTraceElement[] frames) {
-    return selectVisible(Arrays.stream(frames), StackTraceElement::getClassName)
-        .map(StaticFields::restoreFrame)
+    return Stream.concat(
+            Arrays.stream(frames)
+                .limit(1)
+                .filter(frame -> isHidden(frame.getClassName()))
+                .map(frame -> JDK_FRAME),
+            selectVisible(Arrays.stream(frames), StackTraceElement::getClassName)
+                .map(StaticFields::restoreFrame))
         // Serialization writes a repeated instance of a string as a reference.
         .map(
             frame ->
@@ -155,8 +203,8 @@ public final class PortableStackTraces {
     protected FilteringOutputStream() throws IOException {}
 
     @Override
-    protected Object replaceObject(Object object) throws IOException {
-      return object instanceof StackTraceElement[] frames ? filterFrames(frames) : object;
+    protected @Nullable Object replaceObject(Object object) throws IOException {
+      return filterSerialized(object);
     }
   }
 }

@@ -4,6 +4,8 @@ import io.crashpoint.sandbox.runtime.Replaces;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
+import java.security.Security;
+import org.jspecify.annotations.Nullable;
 
 /** Gives a target a {@link CachingMd5}. The processor has instructions for the SHA algorithms. */
 public final class DigestCalls {
@@ -24,6 +26,15 @@ public final class DigestCalls {
               return new CachingMd5();
             }
           });
+    }
+
+    /** Code that pins one provider asks this one for the JDK's other algorithms. */
+    @Override
+    public @Nullable Service getService(String type, String algorithm) {
+      Service service = super.getService(type, algorithm);
+      return service != null
+          ? service
+          : Security.getProvider(JDK_PROVIDER_NAME).getService(type, algorithm);
     }
   }
 

@@ -42,7 +42,7 @@ public final class HandoffChain {
     long delayMicros = Math.min(SlowLoops.MAX_DELAY_MICROS, MIN_DELAY_MICROS + delayedMicros / 4);
     delayedMicros += delayMicros;
     if (delayedMicros > SlowLoops.SLOW_LOOP_MICROS) {
-      loops.countSlowSlice(nowMicros);
+      loops.countSlowSlice(nowMicros, delayedMicros);
     }
     return delayMicros;
   }

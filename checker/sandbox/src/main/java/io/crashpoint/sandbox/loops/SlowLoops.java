@@ -19,6 +19,8 @@ public final class SlowLoops {
   /** A loop that was suspended for less cannot explain a stall. */
   public static final long SLOW_LOOP_MICROS = 100_000;
 
+  private static final long EARLY_TRIAL_MICROS = 1_000;
+
   /** The longest time between a slow loop and a failure that it can explain. */
   public static final long AFTEREFFECT_MICROS = 5_000_000;
 
@@ -42,14 +44,23 @@ public final class SlowLoops {
   private @Nullable String finiteLoop;
   private @Nullable String endReason;
 
-  /** Counts a suspension of a loop that has already taken much longer than on a processor. */
-  public void countSlowSlice(long nowMicros) {
+  /** Counts a suspension of a loop whose {@code suspendedMicros} far exceed a processor's time. */
+  public void countSlowSlice(long nowMicros, long suspendedMicros) {
     slowSliceCount++;
     if (nowMicros >= periodEndMicros) {
-      periodStartMicros = nowMicros;
+      periodStartMicros = nowMicros - suspendedMicros;
     }
     periodEndMicros = nowMicros + MAX_DELAY_MICROS + AFTEREFFECT_MICROS;
     confirmingFailure = nowMicros >= failureTrialStartMicros;
+  }
+
+  /**
+   * Returns whether a loop that has been suspended for {@code suspendedMicros} gets a trial before
+   * it is slow. A second execution needs that, since work in batches is slowed anew in each.
+   */
+  public boolean admitEarlyTrial(long nowMicros, long suspendedMicros) {
+    confirmingFailure = nowMicros >= failureTrialStartMicros;
+    return confirmingFailure && suspendedMicros > EARLY_TRIAL_MICROS;
   }
 
   public long getSlowSliceCount() {

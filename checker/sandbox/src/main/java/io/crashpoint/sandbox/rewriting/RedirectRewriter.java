@@ -23,6 +23,8 @@ final class RedirectRewriter extends CallInstrumenter {
           "java/io/ObjectOutputStream",
           Type.getInternalName(PortableStackTraces.FilteringOutputStream.class));
 
+  private static final String REPLACE_DESCRIPTOR = "(Ljava/lang/Object;)Ljava/lang/Object;";
+
   private static final Map<String, Method> STACK_METHODS =
       Replacements.indexMethods(PortableStackTraces.class);
 
@@ -46,6 +48,7 @@ final class RedirectRewriter extends CallInstrumenter {
   private final ClassHierarchy hierarchy;
   private final Map<String, String> subclasses = new HashMap<>(STACK_SUBCLASSES);
   private final boolean simulatesSockets;
+  private boolean isObjectOutputStream;
 
   RedirectRewriter(ClassVisitor next, ClassHierarchy hierarchy, boolean simulatesSockets) {
     super(next);
@@ -71,17 +74,24 @@ final class RedirectRewriter extends CallInstrumenter {
           call.getOpcode(), subclasses.get(call.owner), call.name, call.desc, false);
     } else {
       CallRewriter.emitRuntimeCall(
-          next, replacement.getDeclaringClass(), call.name, Type.getMethodDescriptor(replacement));
+          next,
+          replacement.getDeclaringClass(),
+          call.getOpcode() == Opcodes.INVOKESPECIAL ? "printSuperStackTrace" : call.name,
+          Type.getMethodDescriptor(replacement));
     }
   }
 
   private @Nullable Method findReplacement(MethodInsnNode call) {
     boolean readsStack =
-        call.name.endsWith("StackTrace") || call.owner.equals("java/lang/StackWalker");
+        call.name.endsWith("StackTrace")
+            || call.owner.equals("java/lang/StackWalker")
+            || (call.owner.startsWith("java/util/logging/") && call.name.equals("format"));
     boolean mayUseSocket =
         simulatesSockets
             && (call.owner.startsWith("java/n") || call.owner.equals("java/util/logging/Logger"));
-    if (call.getOpcode() == Opcodes.INVOKESPECIAL || !(readsStack || mayUseSocket)) {
+    boolean isKeptSuperCall =
+        call.getOpcode() == Opcodes.INVOKESPECIAL && !call.name.equals("printStackTrace");
+    if (isKeptSuperCall || !(readsStack || mayUseSocket)) {
       return null;
     }
     String jdkOwner = hierarchy.findDeclaringClass(call.owner, call.name, call.desc);
@@ -91,7 +101,9 @@ final class RedirectRewriter extends CallInstrumenter {
     String owner =
         jdkOwner.matches(".*(Exception|Error)")
             ? "java/lang/Throwable"
-            : jdkOwner.replaceFirst("Inet[46]", "Inet");
+            : jdkOwner
+                .replaceFirst("Inet[46]", "Inet")
+                .replaceFirst("(Simple|XML)Formatter", "Formatter");
     return (readsStack ? STACK_METHODS : Sockets.METHODS)
         .get(
             owner
@@ -110,6 +122,11 @@ final class RedirectRewriter extends CallInstrumenter {
       @Nullable String signature,
       String superName,
       String[] interfaces) {
+    isObjectOutputStream =
+        STACK_SUBCLASSES.containsKey(superName)
+            || (hierarchy.isTargetClass(superName)
+                && STACK_SUBCLASSES.containsKey(
+                    hierarchy.findDeclaringClass(superName, "enableReplaceObject", "(Z)Z")));
     super.visit(
         version,
         access,
@@ -126,8 +143,21 @@ final class RedirectRewriter extends CallInstrumenter {
       String descriptor,
       @Nullable String signature,
       String @Nullable [] exceptions) {
+    boolean replacesObjects =
+        isObjectOutputStream
+            && name.equals("replaceObject")
+            && descriptor.equals(REPLACE_DESCRIPTOR);
     return new MethodVisitor(
         Opcodes.ASM9, super.visitMethod(access, name, descriptor, signature, exceptions)) {
+      @Override
+      public void visitInsn(int opcode) {
+        if (replacesObjects && opcode == Opcodes.ARETURN) {
+          CallRewriter.emitRuntimeCall(
+              mv, PortableStackTraces.class, "filterSerialized", REPLACE_DESCRIPTOR);
+        }
+        super.visitInsn(opcode);
+      }
+
       @Override
       public void visitTypeInsn(int opcode, String type) {
         super.visitTypeInsn(

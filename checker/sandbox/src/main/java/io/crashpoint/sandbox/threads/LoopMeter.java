@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class LoopMeter {
   private static final int COST_PER_SLICE = 20_000;
 
+  /** A loop of fewer slices is not suspended for {@link SlowLoops#SLOW_LOOP_MICROS}. */
+  private static final long SLOW_LOOP_COST = 80L * COST_PER_SLICE;
+
   /** A loop that has polled for this long gets short slices: one iteration shows if it may end. */
   private static final long LASTING_WAIT_MICROS = 500_000;
 
@@ -165,12 +168,15 @@ final class LoopMeter {
     sliceCost = 0;
     sliceStartCost = totalCost;
     hasPolled = false;
-    if (isThread
-        && trial == null
-        && suspendedMicros > SlowLoops.SLOW_LOOP_MICROS
-        && isSlowerThanProcessor(2)) {
-      getSlowLoops().countSlowSlice(scheduler.getHost().getNowMicros());
-      trial = getSlowLoops().startTrial(Sandbox.getCurrent()::createLoopTrial, suspendedMicros);
+    if (isThread && trial == null && isSlowerThanProcessor(2)) {
+      long nowMicros = scheduler.getHost().getNowMicros();
+      boolean isSlow = suspendedMicros > SlowLoops.SLOW_LOOP_MICROS;
+      if (isSlow) {
+        getSlowLoops().countSlowSlice(nowMicros, suspendedMicros);
+      }
+      if (isSlow || getSlowLoops().admitEarlyTrial(nowMicros, suspendedMicros)) {
+        trial = getSlowLoops().startTrial(Sandbox.getCurrent()::createLoopTrial, suspendedMicros);
+      }
     }
     return delayMicros;
   }
@@ -186,10 +192,10 @@ final class LoopMeter {
   void resetCosts() {
     // A wait ends at the start of a slice, since only a suspension lets its condition change.
     if (trial != null && trial.getStatus() == LoopTrial.Status.RUNNING) {
-      if (totalCost - sliceStartCost > COST_PER_SLICE) {
-        getSlowLoops().recordFiniteLoop(trial);
-      } else {
+      if (totalCost - sliceStartCost <= COST_PER_SLICE) {
         getSlowLoops().recordWait(trial, suspendedMicros);
+      } else if (totalCost > SLOW_LOOP_COST) {
+        getSlowLoops().recordFiniteLoop(trial);
       }
     }
     trial = null;

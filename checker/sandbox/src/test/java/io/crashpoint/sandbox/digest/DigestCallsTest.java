@@ -50,6 +50,14 @@ final class DigestCallsTest {
   }
 
   @Test
+  void providerHasTheOtherAlgorithmsOfTheJdk() throws Exception {
+    MessageDigest digest =
+        MessageDigest.getInstance("SHA-256", DigestCalls.getInstance("MD5").getProvider());
+
+    assertThat(digest.digest()).isEqualTo(MessageDigest.getInstance("SHA-256").digest());
+  }
+
+  @Test
   void changeOfOneBitInAnyBlockMissesTheCache() throws Exception {
     byte[] input = createInput(3 * BLOCK_BYTES);
     DigestCalls.getInstance("MD5").digest(input);

@@ -23,6 +23,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -350,6 +351,31 @@ public final class LoopingLibrary {
     if (!finished.await(5, TimeUnit.SECONDS)) {
       throw new IllegalStateException("the loop timed out");
     }
+  }
+
+  /** Each batch ends with an event, and a real processor finishes all in well under a second. */
+  public static void awaitBatchesWithTimeout(Path directory) throws Exception {
+    FutureTask<Void> scan =
+        new FutureTask<>(
+            () -> {
+              for (int batchIndex = 0; batchIndex < 12; batchIndex++) {
+                countDownInCallee(1_000_000);
+                Files.write(directory.resolve("progress"), new byte[1]);
+              }
+              return null;
+            });
+    new Thread(scan).start();
+    try {
+      scan.get(1, TimeUnit.SECONDS);
+    } catch (TimeoutException exception) {
+      throw new IllegalStateException("the batches timed out");
+    }
+  }
+
+  private static void countDownInCallee(int count) {
+    AtomicLong remainingCount = new AtomicLong(count);
+    BooleanSupplier cursor = () -> remainingCount.decrementAndGet() > 0;
+    while (cursor.getAsBoolean()) {}
   }
 
   /** The endless loop has spent its budget before the finite one begins. */

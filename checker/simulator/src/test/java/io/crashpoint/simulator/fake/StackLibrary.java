@@ -8,9 +8,24 @@ import java.io.StringWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.SimpleFormatter;
 
 /** A library that reads its own stack. */
 public final class StackLibrary {
+  private static final class ReplacingStream extends ObjectOutputStream {
+    ReplacingStream(ByteArrayOutputStream output) throws IOException {
+      super(output);
+      enableReplaceObject(true);
+    }
+
+    @Override
+    protected Object replaceObject(Object object) {
+      return object;
+    }
+  }
+
   private StackLibrary() {}
 
   public static void readThreadStack(List<String> texts) {
@@ -33,6 +48,44 @@ public final class StackLibrary {
       output.writeObject(new IOException());
     }
     texts.add(bytes.toString(StandardCharsets.ISO_8859_1));
+  }
+
+  public static void printThroughSuper(List<String> texts) {
+    StringWriter text = new StringWriter();
+    new IOException() {
+      @Override
+      public void printStackTrace(PrintWriter writer) {
+        writer.println("code 7");
+        super.printStackTrace(writer);
+      }
+    }.printStackTrace(new PrintWriter(text));
+    texts.add(text.toString());
+  }
+
+  public static void serializeWithReplacement(List<String> texts) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream output = new ReplacingStream(bytes)) {
+      output.writeObject(new IOException());
+    }
+    texts.add(bytes.toString(StandardCharsets.ISO_8859_1));
+  }
+
+  public static void formatLogRecord(List<String> texts) {
+    LogRecord entry = new LogRecord(Level.WARNING, "retry");
+    entry.setThrown(new IOException());
+    texts.add(new SimpleFormatter().format(entry));
+  }
+
+  /** Reports its stack only if the top frame tells who has thrown the exception. */
+  public static void inspectTopFrame(List<String> texts) {
+    try {
+      Integer.parseInt("none");
+    } catch (NumberFormatException exception) {
+      if (exception.getStackTrace()[0].getClassName().startsWith("java.")
+          && new IOException().getStackTrace()[0].getMethodName().equals("inspectTopFrame")) {
+        texts.add(Arrays.toString(exception.getStackTrace()));
+      }
+    }
   }
 
   public static void walkStack(List<String> texts) {

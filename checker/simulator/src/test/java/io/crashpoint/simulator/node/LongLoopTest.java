@@ -124,6 +124,7 @@ class LongLoopTest {
     "awaitHandoffsWithTimeout, threads that kept waking each other",
     "passTimeoutToAnotherThread, threads that kept waking each other",
     "awaitLoopWithTimeout, a loop in LoopingLibrary.advanceInSynchronizingCallee",
+    "awaitBatchesWithTimeout, a loop in LoopingLibrary.countDownInCallee",
     "awaitLoopBesideEndlessLoop, a loop in LoopingLibrary.advanceInSynchronizingCallee"
   })
   void timeoutThatASlowedLoopCausesIsInconclusive(String program, String expectedCause) {

@@ -22,6 +22,10 @@ class ThreadStackTest {
     "simulated, readExceptionStack",
     "none, printException",
     "none, serializeException",
+    "none, printThroughSuper",
+    "none, serializeWithReplacement",
+    "none, formatLogRecord",
+    "none, inspectTopFrame",
     "none, walkStack",
     "simulated, visitFrames",
     "none, printOverridingException"
