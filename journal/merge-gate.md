@@ -124,8 +124,8 @@ That mutant as a regression exits with 3: an old bug in the same crash window en
 
 ## The time limit
 
-Comparisons used to ignore `--time-limit`. On one machine they now end with it. A search without a run count would use all of that time, so it gets a fifth:
-the search of the old build needs three fifths. The share is derived, not measured. A fleet's clock stops with the search, so its comparisons have no such bound.
+Comparisons used to ignore `--time-limit`. They now end with it, on one machine and on a fleet. A search without a run count would use all of that time, so it gets a fifth:
+the search of the old build needs three fifths. The share is derived, not measured.
 One gate with `--time-limit 60s` on two threads made 80 runs, and blamed a regression after 31 s.
 
 ## A larger blind score

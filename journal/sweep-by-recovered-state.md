@@ -94,7 +94,7 @@ Pairing a state with single files, as for the first crashes, would remove many o
 
 ## A second pass before a pass
 
-The selection finds bugs sooner, but it gave a [false pass](bugs/sweep-covers-only-pairs.md). So a sweep whose selected runs have no violation now runs the omitted first crashes.
+The selection finds bugs sooner, but it gave a [false pass](bugs/sweep-covers-only-pairs.md). So a sweep runs the omitted first crashes, unless a finding has already failed it. A muted finding has not, and neither has one of a gate.
 
 | Option | Result |
 |---|---|

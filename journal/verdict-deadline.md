@@ -17,7 +17,7 @@ A fleet never stopped a shrinking, whose longest took 248 s. The repetitions tha
 
 That alone would put errors into every large night, since some legal runs take minutes: those with snapshots of 4 GiB, and the first ones of a new JVM.
 So an open-ended search starts no run in the last fifth of its limit beyond ten minutes, and at most in the last five minutes. That costs a night of six hours 1.4%,
-and gives its last runs six minutes. The reruns of earlier findings, the canary and the repetitions use that time.
+and gives its last runs six minutes. The canary and the repetitions use that time.
 
 A short campaign has the opposite need. Its JVM is cold, and a correct library [once failed](bugs/slow-correct-run-outlasts-time-limit.md) a limit of 150 s.
 So a limit below four minutes counts as four.
@@ -37,6 +37,8 @@ It also tells the fleet that a probe or a replay advances, which only their star
 | A refinement | The finding stays as briefly shrunk, without an error |
 | A first shrinking, or a confirmation | An error names the violation's seed. Reporting an unconfirmed finding would break the promise that each one replays |
 | A repetition | An error |
+| A rerun | A failed check, and the finding stays in the baseline. Reruns start at half of an open-ended limit, so that they seldom reach it |
+| A comparison, or a search of the old build | The finding is undecided |
 
 ## Result
 
@@ -45,6 +47,6 @@ and after 315 s on a fleet of one worker, including the start. The other 2,548 a
 
 ## What is not bounded
 
-- Reruns, included files and the canary. They are work that the user asked for, and have the reserve and the time after it.
+- Included files and the canary. They are work that the user asked for, and have the reserve and the time after it.
 - The repetition of a lost worker's runs, each of which gets a minute. A machine's failure may cost time, but no result.
 - A task that starts over 100 s after the limit, because too few threads had too many findings. Ending it could no longer keep the deadline.

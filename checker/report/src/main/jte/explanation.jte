@@ -93,7 +93,7 @@
 
   !{List<ThreadStack> threads = explanation.threads().stream().filter(thread -> !thread.frames().isEmpty()).sorted(java.util.Comparator.comparing(thread -> thread.node() != violation.node())).toList();}
   @if(!threads.isEmpty())
-    <h2>Threads at the violation</h2>
+    <h2>${explanation.formatThreadsTitle()}</h2>
     <div id="threads">
       @for(ThreadStack thread : threads)
         <details><summary>${thread.formatTitle()} at <code>${SourceLine.formatCallers(thread.frames(), 3)}</code></summary>@template.frames(thread.frames())</details>

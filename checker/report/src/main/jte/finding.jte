@@ -12,7 +12,7 @@
 <body>
 <p class="context"><a href="../report.html#${id}">All findings of this campaign</a></p>
 <main class="card finding">
-  @template.severity(violation.rule().getSeverity()) <code>${id}</code>
+  @template.severity(page.finding().group().getSeverity()) <code>${id}</code>
   <h1 class="cause">${cause.title()}</h1>
   <dl class="facts">
     <dt>cause</dt><dd>${cause.summary()}</dd>

@@ -18,7 +18,7 @@
     !{FindingHistory history = workList.getHistory(finding);}
     !{FindingFacts facts = history.facts();}
     <div class="entry" id="${finding.getId()}">
-      @template.severity(finding.getRule().getSeverity())
+      @template.severity(finding.getSeverity())
       @if(report.hasStatuses())<span class="badge ${formatName(report.getStatus(finding))}">${report.getStatus(finding).getLabel()}</span>@endif
       @if(report.isMuted(finding))<span class="badge muted">muted</span>@endif
       <a href="findings/${finding.getPageName()}">${finding.finding().cause().title()}</a>

@@ -2,6 +2,7 @@ package io.crashpoint.cli;
 
 import io.crashpoint.campaign.finding.BisectCheck;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -65,7 +66,7 @@ final class ConfirmCommand implements Callable<Integer> {
       Files.writeString(
           outputFile,
           ScenarioWriter.formatScenario(
-              targetOptions.getTargetName(finding), build.createScenario(finding), header),
+              SavedBuilds.chooseTargetName(build, finding), build.createScenario(finding), header),
           StandardOpenOption.CREATE_NEW);
     }
     output.println("confirmed: " + rule + " recurred; wrote " + outputFile);

@@ -273,7 +273,8 @@ final class ReplayCommand implements Callable<Integer> {
           "--until: the run has only " + Formats.formatCount(run.getEventCount(), "event"));
     }
     if (diskDirectory != null) {
-      DiskExport.writeImages(run.getImages(), diskDirectory, node -> "at event " + eventNumber)
+      DiskExport.writeImages(
+              build, run.getImages(), diskDirectory, node -> "at event " + eventNumber)
           .forEach(specification.commandLine().getErr()::println);
     }
     specification.commandLine().getOut().println(run.formatText());

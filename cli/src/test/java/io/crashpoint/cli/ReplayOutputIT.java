@@ -42,4 +42,16 @@ class ReplayOutputIT {
                 .errors())
         .contains("the library cannot open it");
   }
+
+  @Test
+  void exportSaysThatEmulatedRocksDbHasAnotherFormat() {
+    Path finding =
+        Launcher.ROOT.resolve("examples/findings/sofajraft-s1-truncated-voter-change-returns.yaml");
+
+    assertThat(
+            new Launcher(directory)
+                .runCommand("replay", finding, "--disk-output", "disks")
+                .errors())
+        .contains("the files of the emulated RocksDB have another format");
+  }
 }

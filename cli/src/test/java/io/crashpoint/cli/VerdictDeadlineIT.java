@@ -17,6 +17,7 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -147,5 +148,25 @@ class VerdictDeadlineIT {
       assertThat(state.startLaterStages(inputs)).isEmpty();
       assertThat(state.getMainSearch().isFinished()).isFalse();
     }
+  }
+
+  @Test
+  void aRerunThatOutlastsTheDeadlineIsNoPass() throws Exception {
+    Path finding =
+        Files.writeString(
+            directory.resolve("finding.yaml"),
+            Launcher.CURRENT_VERSION
+                + "finding: {id: old, rule: double-vote}\nscenario_seed: 1\nsteps: [{write: 1}]");
+    host.outcomeMapper =
+        outcome -> {
+          host.clock = () -> LIMIT.plusMinutes(2);
+          return List.of(outcome);
+        };
+
+    FleetCampaign.Result result =
+        runCampaign("steps: [{write: 1}]\nrequire: {repeated_runs: 0}\nsaved_findings: " + finding);
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.terminalReport()).contains("its rerun did not end within --time-limit");
   }
 }

@@ -14,6 +14,7 @@ import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.task.history.FindingHistory;
+import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,7 +40,8 @@ import org.jspecify.annotations.Nullable;
  * @param baseline null without a baseline directory and saved findings
  * @param gate null unless the findings are compared with an old build
  * @param exemptGoals those that the target's declarations rule out
- * @param timeLimitNanos bounds the campaign's own search, unless it is {@link #NO_TIME_LIMIT}
+ * @param timeLimitNanos bounds the search, the reruns and the comparisons, unless it is {@link
+ *     #NO_TIME_LIMIT}
  * @param startTimeMillis decides which mutes have expired
  */
 public record CampaignInputs(
@@ -62,13 +64,19 @@ public record CampaignInputs(
   private static final int RESERVE_DIVISOR = 5;
   private static final Duration MAX_RESERVE = Duration.ofMinutes(5);
 
+  /** A gate's search of the old build takes up to three times as long as that of the new one. */
+  private static final int GATE_SEARCH_DIVISOR = 5;
+
   /**
    * Returns the time after which the campaign's own search starts no run. A long one reserves the
    * end of its time limit: among a thousand workers, some are always in a run of several minutes.
    */
   public long getSearchLimitNanos() {
-    if (timeLimitNanos == NO_TIME_LIMIT || !config.isOpenEnded() || !refinesFindings()) {
+    if (timeLimitNanos == NO_TIME_LIMIT || !config.isOpenEnded() || failFast) {
       return timeLimitNanos;
+    }
+    if (gate != null) {
+      return timeLimitNanos / GATE_SEARCH_DIVISOR;
     }
     long excessNanos = Math.max(0, timeLimitNanos - MIN_LIMIT_WITH_RESERVE.toNanos());
     return timeLimitNanos - Math.min(MAX_RESERVE.toNanos(), excessNanos / RESERVE_DIVISOR);
@@ -115,6 +123,11 @@ public record CampaignInputs(
 
   public boolean isMuted(RunFinding finding) {
     return config.policy().isMuted(finding.id(), finding.signature(), getStartDate());
+  }
+
+  /** Returns whether {@code group} is known to fail the campaign. A gate must first compare it. */
+  public boolean isBlocking(FindingGroup group) {
+    return gate == null && !isMuted(group.example());
   }
 
   private LocalDate getStartDate() {

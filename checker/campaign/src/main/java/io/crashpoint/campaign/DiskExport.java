@@ -3,6 +3,7 @@ package io.crashpoint.campaign;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.CallInterceptor;
 import io.crashpoint.disk.DiskModel;
+import io.crashpoint.disk.FileSummary;
 import io.crashpoint.disk.Loss;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.SimulatedDisk;
@@ -45,6 +46,7 @@ public final class DiskExport implements RunListener {
     export.liveDisks.forEach((node, disk) -> images.put(node, captureImage(disk)));
     images.putAll(export.crashImages);
     return writeImages(
+        build,
         images,
         outputDirectory,
         node ->
@@ -56,7 +58,10 @@ public final class DiskExport implements RunListener {
    * describeTime} gives.
    */
   public static List<String> writeImages(
-      Map<Integer, DiskImage> images, Path outputDirectory, IntFunction<String> describeTime)
+      Build build,
+      Map<Integer, DiskImage> images,
+      Path outputDirectory,
+      IntFunction<String> describeTime)
       throws IOException {
     Files.createDirectories(outputDirectory);
     try (Stream<Path> entries = Files.list(outputDirectory)) {
@@ -73,11 +78,20 @@ public final class DiskExport implements RunListener {
           directory
               + ": "
               + describeTime.apply(entry.getKey())
-              + (Files.exists(directory.resolve(DeclaredStore.FILE_NAME))
-                  ? "; the library cannot open it, because its native store has no files in the simulation"
-                  : ""));
+              + describeUnreadableStore(build, entry.getValue()));
     }
     return lines;
+  }
+
+  private static String describeUnreadableStore(Build build, DiskImage image) {
+    List<String> paths = image.listFiles().stream().map(FileSummary::path).toList();
+    if (paths.contains(DeclaredStore.FILE_NAME)) {
+      return "; the library cannot open it, because its native store has no files in the simulation";
+    }
+    return build.target().isRocksDbEmulated()
+            && paths.stream().anyMatch(path -> path.matches("(.*/)?MANIFEST-\\d+"))
+        ? "; the library cannot open it, because the files of the emulated RocksDB have another format"
+        : "";
   }
 
   private static void writeImage(DiskImage image, Path directory) throws IOException {

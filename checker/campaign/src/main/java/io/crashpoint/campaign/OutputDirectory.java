@@ -89,6 +89,11 @@ public final class OutputDirectory implements Closeable {
     }
   }
 
+  /** Keeps a copy of {@code baseline} until this directory has a finished report. */
+  public void copyBaseline(Path baseline) throws IOException {
+    BaselineCopy.writeCopy(baseline, path, backupDirectory);
+  }
+
   /** Keeps other campaigns out after {@link #close}, for as long as {@code process} runs. */
   public void reserveFor(ProcessHandle process) throws IOException {
     Objects.requireNonNull(lock).reserveFor(process);
@@ -106,7 +111,7 @@ public final class OutputDirectory implements Closeable {
 
   /**
    * Returns the directory that holds the reports of {@code baseline}. If that is {@code output},
-   * they may already be in previous/.
+   * they may already be in previous/. An unfinished campaign stands for its own baseline.
    */
   public static Path locateBaseline(Path baseline, Path output) throws IOException {
     Path previous = output.resolve(ReportArchive.PREVIOUS);
@@ -115,7 +120,7 @@ public final class OutputDirectory implements Closeable {
             && Files.exists(previous.resolve(SUMMARY))
             && !Files.exists(locateSummary(output))
             && Files.isSameFile(baseline, output);
-    return moved ? previous : baseline;
+    return BaselineCopy.findCopy(baseline).orElse(moved ? previous : baseline);
   }
 
   public Path getPath() {
@@ -185,6 +190,7 @@ public final class OutputDirectory implements Closeable {
       manifest.addFile(RUNS, Files.newInputStream(path.resolve(RUNS)));
     }
     writeListedFiles(manifest, files);
+    BaselineCopy.removeCopy(path, backupDirectory);
   }
 
   /** Durably writes some of a campaign's files, before {@link #writeFiles}. */

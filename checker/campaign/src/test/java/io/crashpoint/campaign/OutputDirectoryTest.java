@@ -277,4 +277,28 @@ class OutputDirectoryTest {
     }
     return contents;
   }
+
+  @Test
+  void anInterruptedCampaignStandsForItsBaselineUntilItFinishes() throws IOException {
+    Path lastNight = directory.resolve("last-night");
+    Path tonight = directory.resolve("tonight");
+    runCampaign(lastNight, "earlier", NAMES);
+
+    for (Path baseline : List.of(lastNight, tonight)) {
+      Path located = OutputDirectory.locateBaseline(baseline, tonight);
+      try (OutputDirectory output = new OutputDirectory(tonight)) {
+        output.startCampaign(List.of(located));
+        output.copyBaseline(located);
+      }
+      Path copy = OutputDirectory.locateBaseline(tonight, directory.resolve("tomorrow"));
+      assertThat(copy.resolve(FINDING)).hasSameBinaryContentAs(lastNight.resolve(FINDING));
+      assertThat(copy.resolve("summary.json"))
+          .hasSameBinaryContentAs(lastNight.resolve("summary.json"));
+    }
+
+    runCampaign(tonight, "finished", NAMES);
+    assertThat(OutputDirectory.locateBaseline(tonight, directory.resolve("tomorrow")))
+        .isEqualTo(tonight);
+    assertThat(tonight.resolve("unfinished-campaign-baseline")).doesNotExist();
+  }
 }

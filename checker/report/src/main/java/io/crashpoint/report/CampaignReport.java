@@ -56,7 +56,12 @@ public record CampaignReport(
 
   /** Sorts {@code findings}, and combines the reruns in {@code earlierFindings} with them. */
   public CampaignReport {
-    findings = findings.stream().sorted(Comparator.comparing(ReportedFinding::getRule)).toList();
+    findings =
+        findings.stream()
+            .sorted(
+                Comparator.comparing(ReportedFinding::getSeverity)
+                    .thenComparing(ReportedFinding::getRule))
+            .toList();
     earlierFindings =
         earlierFindings == null
             ? null

@@ -1,11 +1,13 @@
 package io.crashpoint.report;
 
 import io.crashpoint.model.Rule;
+import io.crashpoint.model.Severity;
 import io.crashpoint.report.evidence.RenderedEvidence;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.finding.Finding;
 import io.crashpoint.triage.grouping.GroupingFeatures;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,11 @@ public record ReportedFinding(
 
   public Rule getRule() {
     return finding.violation().rule();
+  }
+
+  /** Returns the worst severity of its runs, which the run of its file need not have. */
+  public Severity getSeverity() {
+    return Collections.min(List.of(getRule().getSeverity(), finding.group().getSeverity()));
   }
 
   public String getSignature() {

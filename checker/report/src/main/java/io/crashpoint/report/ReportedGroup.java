@@ -121,6 +121,6 @@ public record ReportedGroup(
 
   /** Returns the highest severity of {@code findings}, which must not be empty. */
   public Severity getSeverity() {
-    return Collections.min(findings.stream().map(ReportedFinding::getRule).toList()).getSeverity();
+    return Collections.min(findings.stream().map(ReportedFinding::getSeverity).toList());
   }
 }

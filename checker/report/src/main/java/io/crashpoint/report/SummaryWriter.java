@@ -260,7 +260,7 @@ public final class SummaryWriter {
         .put("signature", reported.getSignature())
         .put("title", finding.cause().title())
         .put("rule", violation.rule().getId())
-        .put("severity", ValueType.formatName(violation.rule().getSeverity()))
+        .put("severity", ValueType.formatName(reported.getSeverity()))
         .put("status", ValueType.formatName(report.getStatus(reported)))
         .put("muted", report.isMuted(reported))
         .put("node", NodeSet.formatNode(violation.node()))

@@ -26,12 +26,14 @@ public final class WorkList {
 
   private final CampaignReport report;
   private final List<EarlierFinding> fixedFindings;
+  private final Map<String, FindingHistory> earlierHistoriesById;
   private final NightFindings night;
   private final History history;
   private final Map<String, FindingHistory> historiesById;
 
   public WorkList(CampaignReport report) {
     this.report = report;
+    earlierHistoriesById = report.tracking().history().indexFindings();
     Set<EarlierFinding> carried = Set.copyOf(report.listCarriedFindings());
     fixedFindings =
         report.listAbsentFindings().stream().filter(earlier -> !carried.contains(earlier)).toList();
@@ -43,8 +45,7 @@ public final class WorkList {
             report.campaign().buildId(),
             report.totals().getCompletedCount(),
             report.findings().stream()
-                .map(
-                    finding -> createOccurrence(report, finding, searchedById.get(finding.getId())))
+                .map(finding -> createOccurrence(finding, searchedById.get(finding.getId())))
                 .toList(),
             fixedFindings.stream().map(EarlierFinding::id).toList());
     history = report.tracking().history().addNight(night);
@@ -52,21 +53,23 @@ public final class WorkList {
   }
 
   /** {@code searched} is null unless the campaign's own search has shown {@code finding}. */
-  private static NightFindings.Occurrence createOccurrence(
-      CampaignReport report, ReportedFinding finding, @Nullable FindingGroup searched) {
+  private NightFindings.Occurrence createOccurrence(
+      ReportedFinding finding, @Nullable FindingGroup searched) {
     Optional<KnownBug> bug = report.tracking().findBug(finding);
+    Optional<String> earlierId = report.findEarlier(finding).map(EarlierFinding::id);
     return new NightFindings.Occurrence(
         new FindingFacts(
             finding.getId(),
             finding.getSignature(),
             finding.finding().cause().title(),
-            ValueType.formatName(finding.getRule().getSeverity()),
+            ValueType.formatName(finding.getSeverity()),
             searched == null ? List.of() : List.copyOf(searched.profiles()),
             finding.changedSettings(),
             bug.map(KnownBug::owner).orElse(""),
             bug.map(KnownBug::ticket).orElse("")),
-        report.findEarlier(finding).map(EarlierFinding::id).orElse(finding.getId()),
-        searched == null ? 0 : searched.runCount());
+        earlierId.orElse(finding.getId()),
+        searched == null ? 0 : searched.runCount(),
+        earlierId.map(earlierHistoriesById::get).map(FindingHistory::first).orElse(null));
   }
 
   /** Returns what the campaign adds to a history. */
@@ -85,7 +88,7 @@ public final class WorkList {
     if (known != null) {
       return known;
     }
-    FindingFacts facts = createOccurrence(report, finding, null).facts();
+    FindingFacts facts = createOccurrence(finding, null).facts();
     Night last = history.getLastNight();
     return new FindingHistory(
         facts, last, last, null, new TreeMap<>(Map.of(last.number(), finding.getRunCount())));

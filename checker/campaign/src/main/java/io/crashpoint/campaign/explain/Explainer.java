@@ -2,7 +2,7 @@ package io.crashpoint.campaign.explain;
 
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
-import io.crashpoint.model.Rule;
+import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.report.evidence.SourceLookup;
@@ -32,7 +32,6 @@ import io.crashpoint.triage.shrink.RandomShrinker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -97,7 +96,9 @@ public final class Explainer {
     FailingRun original = reproduceFinding();
     FailingRun run = shrinkRun(original);
 
-    String draft = run.createFinding("").formatFile(build.bundle().name(), build.describeOrigin());
+    String draft =
+        run.createFinding("")
+            .formatFile(SavedBuilds.chooseTargetName(build, file), build.describeOrigin());
     CampaignConfig config = ConfigReader.parse(Explanation.FINDING_FILE_NAME, draft);
     Finding finding =
         run.createFinding(build.createFactory(config).formatSeed(Schedule.createFresh(0, 0)));
@@ -166,7 +167,7 @@ public final class Explainer {
         run.getCause(),
         measureRun(original),
         measureRun(run),
-        finding.formatFile(build.bundle().name(), build.describeOrigin()),
+        finding.formatFile(SavedBuilds.chooseTargetName(build, file), build.describeOrigin()),
         recording.evidence(),
         locations,
         contrast.getResult(),
@@ -243,14 +244,8 @@ public final class Explainer {
   }
 
   private List<ThreadStack> captureThreads(FailingRun run) {
-    // A node that fails or stalls is ended before the event of that violation.
-    boolean isFailure =
-        !run.getOutcome().failureSite().isEmpty()
-            || Objects.requireNonNull(run.getOutcome().violation()).rule() == Rule.NO_PROGRESS;
     return StoppedRun.runUntil(
-            build,
-            run.getScenario(),
-            run.getOutcome().statistics().getEventCount() - (isFailure ? 1 : 0))
+            build, run.getScenario(), Explanation.getThreadEventNumber(run.getOutcome()))
         .getThreads();
   }
 

@@ -71,6 +71,20 @@ public final class SavedBuilds {
     return DIRECTORY + "/" + buildId;
   }
 
+  /**
+   * Returns the target for a new file of the finding {@code source}. The path of a saved build is
+   * valid in one directory only, and stands for the target of {@code source}.
+   */
+  public static String chooseTargetName(Build build, CampaignConfig source) {
+    String name = build.bundle().name();
+    Path path = Path.of(name).toAbsolutePath().normalize();
+    return source.target() != null
+            && isBuildId(String.valueOf(path.getFileName()))
+            && path.endsWith(Path.of(DIRECTORY).resolve(path.getFileName()))
+        ? source.target()
+        : name;
+  }
+
   public static boolean isBuildId(String text) {
     return text.matches("[0-9a-f]{16}");
   }

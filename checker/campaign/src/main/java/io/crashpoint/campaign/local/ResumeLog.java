@@ -6,7 +6,6 @@ import io.crashpoint.campaign.task.TaskCodec;
 import io.crashpoint.campaign.task.TaskOutput;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.plan.SearchSummary;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.task.CheckerId;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,6 +33,7 @@ public final class ResumeLog implements Closeable {
   private @Nullable TaskCodec codec;
   private @Nullable RandomAccessFile access;
   private boolean sealed;
+  private boolean hasError;
   private boolean deferred;
 
   /** Another build of the checker, or another {@code campaignKey}, has another file. */
@@ -60,14 +60,14 @@ public final class ResumeLog implements Closeable {
     }
   }
 
-  /**
-   * Stores nothing from the first task that was cut short or had an error, so that it runs again.
-   */
+  /** Stores nothing from the first task that was cut short or has no summary. */
   void appendTask(CampaignTaskExecutor.Execution execution) throws IOException {
-    sealed |=
-        !(execution.output() instanceof TaskOutput.Searched searched)
-            || searched.summary().end() == SearchSummary.End.STOPPED
-            || searched.summary().totals().getRunCount(Verdict.ERROR) > 0;
+    if (execution.output() instanceof TaskOutput.Searched searched) {
+      sealed |= searched.summary().end() == SearchSummary.End.STOPPED;
+      hasError |= StoredTasks.hasError(searched.summary());
+    } else {
+      sealed = true;
+    }
     if (!sealed) {
       unwritten.add(execution);
     }
@@ -83,9 +83,9 @@ public final class ResumeLog implements Closeable {
     deferred = true;
   }
 
-  /** Returns whether {@link #appendTask} has accepted every task. */
+  /** Returns whether a campaign that continues from this log repeats no appended task. */
   boolean isComplete() {
-    return !sealed;
+    return !sealed && !hasError;
   }
 
   /** Deletes the log, so that the same campaign next starts at its first run. */

@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -231,6 +232,7 @@ public final class FleetTaskRunner implements TaskRunner {
                 inputs, task.task(), codec.decodeValue(conflict.summary(), TaskOutput.class)));
       }
     }
+    tasks.addAll(state.advanceClock(inputs, TimeUnit.MILLISECONDS.toNanos(input.elapsedMillis())));
     if (input.searchEnded()) {
       tasks.addAll(state.startLaterStages(inputs));
     }

@@ -37,7 +37,8 @@ final class CanarySearch {
   List<NumberedTask> addOutput(CampaignInputs inputs, TaskOutput output) {
     String name = Objects.requireNonNull(inputs.canary()).name();
     if (output instanceof TaskOutput.Searched searched) {
-      waitingTasks.addAll(plan.addSummary(Canary.createConfig(inputs), searched.summary()).tasks());
+      waitingTasks.addAll(
+          plan.addSummary(Canary.createConfig(inputs), searched.summary(), group -> false).tasks());
       if (!waitingTasks.isEmpty() && !plan.isStopped()) {
         return takeTask();
       }

@@ -35,6 +35,8 @@ final class GateState {
   /** The old build's search has three times the runs, but at most this many more. */
   private static final long MAX_EXTRA_RUN_COUNT = 2_000;
 
+  private static final String TIME_LIMIT_REASON = "--time-limit had passed";
+
   private record Subject(CampaignTask.Shrink source, String fileText, long traceDigest) {}
 
   private record OldSearch(SearchPlan plan, long runCount) {}
@@ -73,7 +75,8 @@ final class GateState {
     if (output instanceof TaskOutput.Compared compared) {
       comparison.addBatch(compared.counts());
     } else {
-      comparison.addFailedBatch(((TaskOutput.Failed) output).message());
+      comparison.addFailedBatch(
+          output instanceof TaskOutput.Failed failed ? failed.message() : TIME_LIMIT_REASON);
     }
     return startRound(id);
   }
@@ -103,7 +106,7 @@ final class GateState {
     FindingComparison comparison = Objects.requireNonNull(comparisonsById.get(id));
     Subject subject = Objects.requireNonNull(subjectsById.get(id));
     if (timedOut) {
-      comparison.abandonBatches("--time-limit had passed");
+      comparison.abandonBatches(TIME_LIMIT_REASON);
     }
     List<NumberedTask> tasks = new ArrayList<>();
     for (int index : comparison.startRound()) {
@@ -147,8 +150,13 @@ final class GateState {
       return List.of();
     }
     SearchPlan plan = getOldSearch(searchIndex).plan();
+    if (summary.end() == SearchSummary.End.STOPPED && !plan.isFinished()) {
+      // A fleet's merge has no clock after the search, but its tasks stop at the limit.
+      stopAtTimeLimit();
+      return List.of();
+    }
     CampaignConfig config = createConfig(inputs, searchIndex);
-    SearchPlan.Update update = plan.addSummary(config, summary);
+    SearchPlan.Update update = plan.addSummary(config, summary, group -> false);
     if (plan.isStopped()) {
       plan.finishSearch(config);
     }

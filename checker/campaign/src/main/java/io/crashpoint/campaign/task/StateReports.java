@@ -1,6 +1,8 @@
 package io.crashpoint.campaign.task;
 
 import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RecordingCheck;
 import io.crashpoint.campaign.finding.ShrunkFinding;
 import io.crashpoint.campaign.gate.Gate;
@@ -59,7 +61,7 @@ public final class StateReports {
   private static List<FindingProgress> describeFindings(
       CampaignInputs inputs, TriageState triage, CampaignTotals totals) {
     List<FindingGroup> groups = new ArrayList<>(triage.listGroups(totals));
-    groups.sort(Comparator.comparing(group -> group.violation().rule().getSeverity()));
+    groups.sort(Comparator.comparing(FindingGroup::getSeverity));
     List<FindingProgress> findings = new ArrayList<>();
     // The report of --fail-fast follows at once, and a gate has not yet compared the finding.
     int remainingCount = inputs.refinesFindings() ? ViolationText.MAX_EXPLAINED_COUNT : 0;
@@ -74,7 +76,7 @@ public final class StateReports {
       findings.add(
           new FindingProgress(
               group.id(),
-              ValueType.formatName(group.violation().rule().getSeverity()),
+              ValueType.formatName(group.getSeverity()),
               confirmed == null ? group.violation().message() : confirmed.message(),
               confirmed == null ? group.example().seed() : confirmed.seed(),
               group.runCount(),
@@ -155,6 +157,12 @@ public final class StateReports {
       if (output instanceof TaskOutput.Reran reran) {
         checks.addAll(reran.result().checks());
         earlierFindings.add(reran.result().earlier());
+      } else if (output instanceof TaskOutput.Overdue) {
+        FindingFile file = inputs.listEarlierFindings().get(index);
+        String detail = "its rerun did not end within --time-limit";
+        checks.add(
+            new Check(FindingRerun.PROFILE_PREFIX + file.id(), Verdict.INCONCLUSIVE, detail));
+        earlierFindings.add(file.createUnreproduced(detail));
       } else {
         String detail = "a rerun failed: " + ((TaskOutput.Failed) output).message();
         checks.add(new Check("earlier findings", Verdict.ERROR, detail));

@@ -16,7 +16,7 @@ final class TaskDeadline {
   private static final Duration SHRINK_TIMEOUT = Duration.ofSeconds(45);
 
   /** Replaces {@link #SHRINK_TIMEOUT} after a short limit, and counts from that limit itself. */
-  private static final Duration MAX_SHRINK_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration MAX_SHRINK_TIMEOUT = Duration.ofSeconds(75);
 
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration MIN_REPLAY_DURATION = Duration.ofSeconds(20);
@@ -43,6 +43,15 @@ final class TaskDeadline {
   /** A run that starts after the limit repeats one of a lost worker, and has its own timeout. */
   boolean isRunOverdue() {
     return isPast(selectLater(raisedTimeLimit, runStartTime).plus(RUN_TIMEOUT));
+  }
+
+  boolean hasLimitPassed() {
+    return isPast(timeLimit);
+  }
+
+  /** The findings of a rerun must still be shrunk, so it ends with the runs of the search. */
+  boolean isRerunOverdue() {
+    return isPast(raisedTimeLimit.plus(RUN_TIMEOUT));
   }
 
   /** Returns whether a finding should be reported as far as it has been shrunk. */

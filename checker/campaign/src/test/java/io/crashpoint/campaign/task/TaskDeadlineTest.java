@@ -50,7 +50,7 @@ class TaskDeadlineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 1046", "10, 131", "-1, -1"})
+  @CsvSource({"1000, 1046", "10, 86", "-1, -1"})
   void shrinkingEndsBeforeTheReplays(long limitSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, 0, TaskDeadline::isShrinkingOverdue))
         .isEqualTo(expectedSeconds);

@@ -9,6 +9,7 @@ import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
+import io.crashpoint.triage.probe.OptionalTrial;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +74,7 @@ final class CrashSelector {
       CrashKey key = recoverer.createKey(crash);
       StateKey runKey = keys.add(key) ? StateKey.NONE : CorpusCandidate.SINGLE_CRASH;
       omitted.put(crash, runKey);
-      boolean comparable = isComparable(crash.crashPoint());
-      if (comparable) {
-        recovered.add(recoverer.recoverCrash(crash, key));
-      }
+      boolean comparable = isComparable(crash.crashPoint()) && addRecovery(crash, key, recovered);
       if (!comparable || audited.test(crash)) {
         unconditional.put(crash, runKey);
       }
@@ -108,6 +107,13 @@ final class CrashSelector {
           }
         });
     return new FirstCrashes(listCandidates(crashes, selected), listCandidates(crashes, omitted));
+  }
+
+  /** Returns false if the recovery ends in an error, which the crash's own run must then report. */
+  private boolean addRecovery(ProbedCrash crash, CrashKey key, List<RecoveredCrash> recovered) {
+    return OptionalTrial.runTrial(() -> recoverer.recoverCrash(crash, key))
+        .map(recovered::add)
+        .isPresent();
   }
 
   /** The call decides the state of the peers and of the network at the crash. */
@@ -201,10 +207,8 @@ final class CrashSelector {
       if (!keys.add(key)) {
         continue;
       }
-      if (first == null) {
+      if (first == null || !addRecovery(crash, key, recovered)) {
         selected.put(crash, StateKey.NONE);
-      } else {
-        recovered.add(recoverer.recoverCrash(crash, key));
       }
     }
     Set<Long> outcomes = new HashSet<>(first == null ? Set.of() : Set.of(first.hashOutcome()));
@@ -213,6 +217,47 @@ final class CrashSelector {
         selected.put(crash.crash(), createSharedKey(scenarioHash, crash.hashOutcome()));
       }
     }
+    return completeSelection(crashes, recovered, selected, scenarioHash, auditChooser);
+  }
+
+  /**
+   * Replaces {@link #selectSecondCrashes} for a server whose recovery only its clients can judge.
+   * Of the crashes with one outcome, the last has broken every promise that an earlier one has.
+   *
+   * @param operationCounter returns the client operations that ended before a crash
+   */
+  List<CorpusCandidate> selectUnjudgedCrashes(
+      List<ProbedCrash> crashes,
+      long scenarioHash,
+      ToLongFunction<ProbedCrash> operationCounter,
+      UnaryOperator<List<ProbedCrash>> auditChooser) {
+    IdentityHashMap<ProbedCrash, StateKey> selected = new IdentityHashMap<>();
+    List<RecoveredCrash> recovered = new ArrayList<>();
+    for (ProbedCrash crash : crashes) {
+      if (!addRecovery(crash, recoverer.createKey(crash), recovered)) {
+        selected.put(crash, StateKey.NONE);
+      }
+    }
+    Map<Long, ProbedCrash> lastCrashesByOutcome = new HashMap<>();
+    recovered.stream()
+        .filter(crash -> !crash.hasSymptom())
+        .forEach(crash -> lastCrashesByOutcome.put(crash.hashOutcome(), crash.crash()));
+    lastCrashesByOutcome.forEach(
+        (outcome, crash) ->
+            selected.put(
+                crash,
+                createSharedKey(
+                    scenarioHash, Digests.combine(outcome, operationCounter.applyAsLong(crash)))));
+    return completeSelection(crashes, recovered, selected, scenarioHash, auditChooser);
+  }
+
+  /** Adds the causes of the wrong recoveries, and the audited crashes, to {@code selected}. */
+  private static List<CorpusCandidate> completeSelection(
+      List<ProbedCrash> crashes,
+      List<RecoveredCrash> recovered,
+      IdentityHashMap<ProbedCrash, StateKey> selected,
+      long scenarioHash,
+      UnaryOperator<List<ProbedCrash>> auditChooser) {
     for (RecoveredCrash crash : selectMinimalLosses(recovered)) {
       selected.put(crash.crash(), createSharedKey(scenarioHash, hashCause(crash)));
     }

@@ -4,12 +4,14 @@ import static io.crashpoint.explorer.TestTargets.addStartHook;
 import static io.crashpoint.explorer.TestTargets.createExecutor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.Severity;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.triage.finding.FindingGroup;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 class FindingGroupTest {
@@ -56,5 +58,22 @@ class FindingGroupTest {
     String id = listGroups(new IOException("stale marker 17")).get(0).id();
     assertThat(listGroups(new IOException("stale marker 4096")).get(0).id()).isEqualTo(id);
     assertThat(listGroups(new EOFException("stale marker 17")).get(0).id()).isNotEqualTo(id);
+  }
+
+  @Test
+  void aGroupHasTheWorstSeverityOfItsRuns() {
+    FindingGroup group = listGroups(new IOException("stale marker")).get(0);
+    FindingGroup laterRuns =
+        new FindingGroup(
+            List.of(),
+            7,
+            1,
+            group.profiles(),
+            new TreeSet<>(List.of("durable-entry-lost-1a2b3c")),
+            group.masks(),
+            group.traits());
+
+    assertThat(group.getSeverity()).isEqualTo(Severity.UNAVAILABILITY);
+    assertThat(group.mergeGroup(laterRuns).getSeverity()).isEqualTo(Severity.DATA_LOSS);
   }
 }

@@ -16,6 +16,7 @@ import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.RunStarts;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
@@ -35,6 +36,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class ShrinkerTest {
@@ -184,6 +186,28 @@ class ShrinkerTest {
     FindingGroup group = findGroup(createExecutor(ONE_START, CONFIG));
     assertThatThrownBy(() -> shrinkGroup(createExecutor(CORRECT, CONFIG), group))
         .hasMessageContaining("depends on state outside the simulation");
+  }
+
+  @Test
+  void anErrorInAnEditedRunDoesNotCostTheFinding() {
+    AtomicInteger runCount = new AtomicInteger();
+    RunExecutor executor =
+        createExecutor(
+            addStartHook(
+                directory -> {
+                  // The first run of the shrinker replays the example.
+                  if (runCount.get() == 2) {
+                    throw new OutOfMemoryError("planted");
+                  }
+                  Files.createFile(directory.resolve("marker"));
+                  syncPath(directory);
+                }),
+            CONFIG);
+    FindingGroup group = findGroup(executor);
+
+    try (RunStarts unused = new RunStarts(runCount::incrementAndGet)) {
+      assertThat(shrinkGroup(executor, group).cause().id()).isEqualTo(group.id());
+    }
   }
 
   private static Finding shrinkGroup(RunExecutor executor, FindingGroup group) {

@@ -14,9 +14,14 @@ import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.TestResults;
 import io.crashpoint.explorer.TestTargets.StartHook;
 import io.crashpoint.explorer.execution.RunExecutor;
+import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.CampaignTotals;
+import io.crashpoint.explorer.plan.SearchPlan;
+import io.crashpoint.explorer.plan.SearchTask;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.scenario.config.CampaignConfig;
+import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.target.ForwardingTarget;
@@ -316,5 +321,57 @@ class FirstCrashSelectionTest {
         .filter(candidate -> !candidate.stateKey().equals(CorpusCandidate.FULL_AUDIT))
         .map(CorpusCandidate::fault)
         .toList();
+  }
+
+  @Test
+  void anErrorOfOneRecoveryCostsOnlyItsOwnCrash() {
+    LoadedTarget target =
+        createTarget(
+            directory -> syncPath(Files.writeString(directory.resolve("old"), "x".repeat(2000))),
+            directory -> {
+              if (Files.size(directory.resolve("old")) == 2000) {
+                throw new OutOfMemoryError("planted");
+              }
+            });
+
+    RunResult listing = executeFirstRun(createExecutor(target, CONFIG.formatted(false, 0)));
+
+    assertThat(listing.verdict()).as(listing.message()).isEqualTo(Verdict.PASS);
+    assertThat(listing.corpusCandidates())
+        .anyMatch(candidate -> candidate.fault().address().role().equals("old"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyABlockingFindingSavesTheSecondPass(boolean blocking) {
+    String text = CONFIG.formatted(false, 0);
+    CampaignConfig config = ConfigReader.parse("test", text);
+    LoadedTarget target =
+        createTarget(
+            directory -> Files.createFile(directory.resolve("marker")),
+            directory -> {
+              if (Files.exists(directory.resolve("marker"))) {
+                throw new IOException("stale marker");
+              }
+            });
+    SearchTaskRunner runner = new SearchTaskRunner(config, createExecutor(target, text));
+    SearchPlan plan = new SearchPlan();
+    List<SearchTask> tasks = new ArrayList<>(plan.startSearch(config));
+
+    for (int index = 0; index < tasks.size(); index++) {
+      tasks.addAll(
+          plan.addSummary(
+                  config,
+                  runner.runTask(tasks.get(index), new SearchTaskRunner.Host() {}),
+                  group -> blocking)
+              .tasks());
+    }
+
+    assertThat(plan.getTotals().getFindingGroups()).isNotEmpty();
+    assertThat(
+            tasks.stream()
+                .flatMap(task -> task.givenRuns().stream())
+                .anyMatch(run -> run.classKey() == CorpusCandidate.FULL_AUDIT.classHash()))
+        .isEqualTo(!blocking);
   }
 }

@@ -169,6 +169,30 @@ class SecondCrashSelectionTest {
   }
 
   @Test
+  void withoutAReportedStateTheLastCrashOfEachOutcomeIsRun() throws IOException {
+    runScenario(point -> {});
+    List<ProbedCrash> crashes =
+        List.of(
+            new ProbedCrash(replaceDisk(0, "first"), KILL),
+            new ProbedCrash(replaceDisk(1, "first"), KILL));
+    CrashSelector selector = new CrashSelector(createRecoverer(scenario, new SharedRecoveries()));
+
+    List<CorpusCandidate> selected =
+        selector.selectUnjudgedCrashes(crashes, 0, crash -> 1, skipped -> List.of());
+
+    assertThat(selected)
+        .map(candidate -> candidate.fault().address())
+        .containsExactly(points.get(1).address());
+    assertThat(
+            selector
+                .selectUnjudgedCrashes(crashes, 0, crash -> 2, skipped -> List.of())
+                .get(0)
+                .stateKey())
+        .as("one more ended operation is another promise")
+        .isNotEqualTo(selected.get(0).stateKey());
+  }
+
+  @Test
   void crashesOfOneDiskDifferIfTheWorkloadHasFlushedBetweenThem() {
     runScenario(point -> {});
     List<ProbedCrash> crashes =

@@ -3,6 +3,8 @@ package io.crashpoint.report.evidence;
 import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.scenario.config.CoverageGoal;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.simulator.fault.InjectedFault;
 import io.crashpoint.target.DeclaredStore;
@@ -46,8 +48,21 @@ public record DiskRequirement(
    *
    * @param goals the {@link CoverageGoal#getBit} of each coverage goal that the run reached
    */
-  String formatDescription(long goals) {
+  String formatDescription(long goals, Settings settings) {
     List<String> otherFaults = new ArrayList<>();
+    boolean shortReads = settings.getValue(EnvironmentSettings.SHORT_READS);
+    if (shortReads) {
+      otherFaults.add("short reads, as on a network file system");
+    }
+    if (settings.getValue(EnvironmentSettings.FOREIGN_FILES)) {
+      otherFaults.add("foreign files such as lost+found");
+    }
+    if ((goals & CoverageGoal.DESCRIPTOR_LIMIT.getBit()) != 0) {
+      otherFaults.add("a call that fails at the descriptor limit");
+    }
+    if ((goals & CoverageGoal.FULL_DISK.getBit()) != 0) {
+      otherFaults.add("a call that fails on a full disk");
+    }
     if ((goals & CoverageGoal.IO_ERROR.getBit()) != 0) {
       otherFaults.add("an I/O error");
     }
@@ -57,11 +72,11 @@ public record DiskRequirement(
     if ((goals & CoverageGoal.DISK_ROLLBACK.getBit()) != 0) {
       otherFaults.add("a disk rollback");
     }
-    return describeCrashes()
+    return describeCrashes(shortReads ? "" : ", so it happens on any file system")
         + (otherFaults.isEmpty() ? "" : "; the run also has " + String.join(" and ", otherFaults));
   }
 
-  private String describeCrashes() {
+  private String describeCrashes(String scope) {
     String name = ValueType.formatName(model) + ": ";
     if (declaredStore) {
       return name + "a power loss drops store calls that were not flushed";
@@ -71,8 +86,10 @@ public record DiskRequirement(
         + switch (model) {
           case PROCESS ->
               halfOpenConnections
-                  ? "the power loss drops no stored data, so it happens on any file system; unlike a process kill, it leaves connections half-open"
-                  : "needs no power loss, so it happens on any file system";
+                  ? "the power loss drops no stored data"
+                      + scope
+                      + "; unlike a process kill, it leaves connections half-open"
+                  : "needs no power loss" + scope;
           case LINUX ->
               tornPage
                   ? "a power loss stores part of a 4 KiB page, which drives allow but which was not measured on ext4 or XFS"

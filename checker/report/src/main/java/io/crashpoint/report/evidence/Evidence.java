@@ -82,7 +82,7 @@ public record Evidence(
 
   /** Names the disk model that the run's faults need, and says where such faults happen. */
   public String describeDiskModel() {
-    return diskRequirement.formatDescription(outcome.statistics().getGoals());
+    return diskRequirement.formatDescription(outcome.statistics().getGoals(), scenario.settings());
   }
 
   /** Returns the scenario's steps as a finding file spells them. */

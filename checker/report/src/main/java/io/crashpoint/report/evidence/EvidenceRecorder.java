@@ -1,6 +1,7 @@
 package io.crashpoint.report.evidence;
 
 import io.crashpoint.disk.CallKind;
+import io.crashpoint.disk.CrashRequirement;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.model.RecoveryCheck;
 import io.crashpoint.model.Violation;
@@ -100,9 +101,10 @@ final class EvidenceRecorder implements RunListener {
   @Override
   public void onFault(InjectedFault fault) {
     boolean powerLoss = fault.effect().kind() == FaultKind.POWER_LOSS;
-    faults.add(
+    addFault(
         new FaultEvidence(
             fault,
+            /* inTool= */ false,
             getMutations(fault.node()).stream().map(this::resolveCall).toList(),
             fault.address() == null || pendingCall == null ? null : resolveCall(pendingCall),
             List.of(),
@@ -111,6 +113,22 @@ final class EvidenceRecorder implements RunListener {
                 ? validator.getNodeView(fault.node())
                 : null,
             null));
+  }
+
+  @Override
+  public void onToolFault(InjectedFault fault) {
+    FaultEvidence evidence =
+        new FaultEvidence(
+            fault, /* inTool= */ true, List.of(), null, List.of(), List.of(), null, null);
+    // Every tool is followed by a power loss, which a tool that syncs its files does not notice.
+    if (fault.effect().kind() != FaultKind.POWER_LOSS
+        || evidence.classifyLoss() != CrashRequirement.PROCESS_KILL) {
+      addFault(evidence);
+    }
+  }
+
+  private void addFault(FaultEvidence evidence) {
+    faults.add(evidence);
     if (faults.size() > MAX_FAULT_COUNT) {
       earlierRequirement = earlierRequirement.addFault(faults.remove(0));
       earlierFaultCount++;
@@ -127,7 +145,7 @@ final class EvidenceRecorder implements RunListener {
     }
     faults.replaceAll(
         fault ->
-            fault.fault().node() == node && fault.recovered() == null
+            !fault.inTool() && fault.fault().node() == node && fault.recovered() == null
                 ? fault.withRecovered(state)
                 : fault);
   }

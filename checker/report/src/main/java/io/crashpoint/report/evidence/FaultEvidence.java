@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One crash, I/O error or slow call, and what it did to the disk.
  *
+ * @param inTool whether it hit a backup or restore tool, and not a node
  * @param precedingCalls the incarnation's last completed calls that change the disk, oldest first
  * @param faultedCall the call that did not happen or that failed; null for a crash between tasks
  * @param followingCalls after an I/O error, the incarnation's next calls that change the disk
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record FaultEvidence(
     InjectedFault fault,
+    boolean inTool,
     List<TracedCall> precedingCalls,
     @Nullable TracedCall faultedCall,
     List<TracedCall> followingCalls,
@@ -71,6 +73,9 @@ public record FaultEvidence(
 
   /** Returns a phrase such as "power-loss (loss: all) on B, phase install". */
   public String formatFault() {
+    if (inTool) {
+      return fault.effect() + " in or right after a backup or restore tool";
+    }
     CallAddress address = fault.address();
     return (isEquivalentToKill() ? "process-kill" : fault.effect().toString())
         + " on "
@@ -113,12 +118,19 @@ public record FaultEvidence(
 
   FaultEvidence withRecovered(RecoveredState state) {
     return new FaultEvidence(
-        fault, precedingCalls, faultedCall, followingCalls, unsyncedWrites, viewBefore, state);
+        fault,
+        inTool,
+        precedingCalls,
+        faultedCall,
+        followingCalls,
+        unsyncedWrites,
+        viewBefore,
+        state);
   }
 
   FaultEvidence withFollowingCall(TracedCall call) {
     List<TracedCall> calls = Stream.concat(followingCalls.stream(), Stream.of(call)).toList();
     return new FaultEvidence(
-        fault, precedingCalls, faultedCall, calls, unsyncedWrites, viewBefore, recovered);
+        fault, inTool, precedingCalls, faultedCall, calls, unsyncedWrites, viewBefore, recovered);
   }
 }

@@ -1,13 +1,16 @@
 package io.crashpoint.report.explain;
 
+import io.crashpoint.model.Rule;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
 import io.crashpoint.scenario.setting.ValueType;
+import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.CodeLocation;
 import io.crashpoint.triage.location.BranchContrast;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 
 /**
@@ -17,7 +20,7 @@ import java.util.SortedMap;
  * @param fileText the finding file of that run
  * @param suspectedLocations the most likely first; empty if they were not ranked in time
  * @param selectedCode by a library setting, the code that runs only with it
- * @param threads their stacks at the violation
+ * @param threads their stacks at {@link #getThreadEventNumber}
  * @param problems the errors of trials, which count in no rate
  */
 public record Explanation(
@@ -37,6 +40,27 @@ public record Explanation(
   public static final String FINDING_FILE_NAME = "finding.yaml";
   public static final String TIMELINE_FILE_NAME = "timeline.json";
   public static final String PAGE_FILE_NAME = "explanation.html";
+
+  /**
+   * A node that fails or stalls has no threads at its violation, so they are of the event before.
+   */
+  public static long getThreadEventNumber(RunOutcome outcome) {
+    boolean isFailure =
+        !outcome.failureSite().isEmpty()
+            || Objects.requireNonNull(outcome.violation()).rule() == Rule.NO_PROGRESS;
+    return outcome.statistics().getEventCount() - (isFailure ? 1 : 0);
+  }
+
+  /** Returns the heading of {@link #threads}, which names the event for {@code replay --until}. */
+  public String formatThreadsTitle() {
+    long eventNumber = getThreadEventNumber(evidence.outcome());
+    return "Threads at event %s, %s"
+        .formatted(
+            eventNumber,
+            eventNumber == evidence.outcome().statistics().getEventCount()
+                ? "the violation"
+                : "the last before the violation");
+  }
 
   /** The size of a run. */
   public record RunSize(int stepCount, int faultCount, int preemptionCount) {

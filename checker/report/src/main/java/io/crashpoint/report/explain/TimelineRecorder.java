@@ -18,8 +18,11 @@ import io.crashpoint.simulator.node.ExceptionText;
 import io.crashpoint.simulator.node.ThreadSwitch;
 import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -235,17 +238,43 @@ public final class TimelineRecorder implements RunListener {
             sharedStacks.computeIfAbsent(
                 sources.listLibraryFrames(Arrays.asList(stack), MAX_FRAME_COUNT), frames -> frames),
             event,
-            findState(node, trace)));
+            findState(node, trace, event)));
   }
 
   /** With several groups, only an event of one group has a state. */
-  private @Nullable NodeView findState(int node, @Nullable GroupTrace trace) {
+  private @Nullable NodeView findState(
+      int node, @Nullable GroupTrace trace, @Nullable Event event) {
     TraceValidator model =
         trace != null
             ? trace.getValidator()
             : scenario.settings().hasSeveralGroups() ? null : validator;
+    if (model != null
+        && model.getFirstViolation() != null
+        && event instanceof Event.Recovered recovered) {
+      // The model does not adopt a recovery that it rejects.
+      return model.getClaimLevel() == ClaimLevel.LOG ? convertState(recovered.state()) : null;
+    }
     return model != null && recoveredNodes.contains(node) && model.isServing(node)
         ? model.getNodeView(node)
         : null;
+  }
+
+  private static NodeView convertState(RecoveredState state) {
+    SnapshotMetadata snapshot = state.snapshot();
+    return new NodeView(
+        state.term(),
+        state.votedFor(),
+        /* leader= */ false,
+        state.lastIndex(),
+        state.lastTerm(),
+        /* durableIndex= */ state.lastIndex(),
+        /* acknowledgedIndex= */ 0,
+        state.commitIndex(),
+        snapshot == null ? 0 : snapshot.index(),
+        state.configuration(),
+        /* configurationIndex= */ 0,
+        /* diverged= */ false,
+        /* installing= */ false,
+        /* truncationPending= */ false);
   }
 }

@@ -213,7 +213,7 @@ public final class TerminalReport {
     String title = finding.finding().cause().title();
     return "[%s%s] %s(%s)"
         .formatted(
-            ValueType.formatName(finding.getRule().getSeverity()),
+            ValueType.formatName(finding.getSeverity()),
             report.getStatus(finding) == group.status()
                 ? ""
                 : ", " + report.getStatus(finding).getLabel(),

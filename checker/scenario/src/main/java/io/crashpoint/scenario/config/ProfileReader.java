@@ -21,11 +21,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects the keys of one profile, on top of those that it inherits from the top level. */
 final class ProfileReader {
+  static final String LIBRARY_KEY = "library";
+  static final String LIBRARY_PREFIX = LIBRARY_KEY + ".";
+
   private static final List<String> OWN_KEYS =
       List.of(
           "name",
           "weight",
-          "library",
+          LIBRARY_KEY,
           "steps",
           "scripted_steps",
           "addressed_faults",
@@ -54,17 +57,16 @@ final class ProfileReader {
     return Stream.concat(OWN_KEYS.stream(), Settings.listSettings().stream().map(Setting::getKey));
   }
 
-  /** Reads {@code entry}, whose key is one of {@link #listKeys}. */
+  /** Reads {@code entry}, whose key is one of {@link #listKeys} or has {@link #LIBRARY_PREFIX}. */
   void readEntry(YamlValue entry) {
+    if (entry.key().startsWith(LIBRARY_PREFIX)) {
+      libraryChoices.put(
+          entry.key().substring(LIBRARY_PREFIX.length()), entry.getChoices(YamlValue::getText));
+      return;
+    }
     switch (entry.key()) {
       case "name" -> name = entry.getText();
       case "weight" -> weight = entry.getValue(ValueType.createInteger(1, 1_000_000)).intValue();
-      case "library" ->
-          entry
-              .getEntries("")
-              .forEach(
-                  setting ->
-                      libraryChoices.put(setting.key(), setting.getChoices(YamlValue::getText)));
       case "steps" -> steps = entry;
       case "scripted_steps" ->
           scriptedStepCount =

@@ -66,6 +66,19 @@ record YamlValue(String fileName, int line, String key, Node node) {
     }
   }
 
+  /**
+   * Refuses this document if its {@code profileCount} profiles expand {@code inherited} too far.
+   */
+  void checkInheritedSize(List<YamlValue> inherited, int profileCount) {
+    IdentityHashMap<Node, Long> countsByNode = new IdentityHashMap<>();
+    long count = inherited.stream().mapToLong(value -> countNodes(value.node, countsByNode)).sum();
+    if (count * profileCount > MAX_EXPANDED_NODE_COUNT) {
+      throw createError(
+          "its %s profiles inherit more than %s values in all"
+              .formatted(profileCount, MAX_EXPANDED_NODE_COUNT));
+    }
+  }
+
   /** Returns the size of {@code node} with its aliases expanded, saturated just above the limit. */
   private static long countNodes(Node node, IdentityHashMap<Node, Long> countsByNode) {
     Long knownCount = countsByNode.putIfAbsent(node, 1L);

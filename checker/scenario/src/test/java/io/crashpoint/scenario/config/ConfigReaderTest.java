@@ -131,4 +131,15 @@ class ConfigReaderTest {
     assertThat(ConfigReader.parse("whole.yaml", text + "end_of_finding: true").isSingleScenario())
         .isTrue();
   }
+
+  @Test
+  void aLibrarySettingMayHaveADottedKey() {
+    CampaignConfig config =
+        ConfigReader.parse("test", "{library.cache: 4, profiles: [{library.segment: [1, 2]}]}");
+
+    assertThat(config.profiles().get(0).libraryChoices())
+        .isEqualTo(Map.of("cache", List.of("4"), "segment", List.of("1", "2")));
+    assertThatThrownBy(() -> ConfigReader.parse("test", "{library.cache: 4, library: {cache: 5}}"))
+        .hasMessageContaining("duplicate key");
+  }
 }

@@ -44,4 +44,18 @@ class YamlAliasTest {
     assertThatThrownBy(() -> ConfigReader.parse("test", text))
         .hasMessageContaining("aliases expand to more than");
   }
+
+  @Test
+  void refusesStepsThatManyProfilesInherit() {
+    String text =
+        "steps: ["
+            + "heal, ".repeat(2_000)
+            + "heal]\nprofiles:\n"
+            + IntStream.range(0, 1_000)
+                .mapToObj(index -> "- {name: p" + index + "}\n")
+                .collect(Collectors.joining());
+
+    assertThatThrownBy(() -> ConfigReader.parse("test", text))
+        .hasMessageContaining("1000 profiles inherit more than");
+  }
 }

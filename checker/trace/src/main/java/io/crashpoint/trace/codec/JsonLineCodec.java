@@ -1,9 +1,12 @@
 package io.crashpoint.trace.codec;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -19,8 +22,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One JSON object a line: the record's position, its type and the event's fields. */
 final class JsonLineCodec implements LineCodec {
+  /** The tree of a line takes up to about half of this, and is refused before it fills the heap. */
+  private static final int HEAP_BYTES_PER_TOKEN = 128;
+
   static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+      JsonMapper.builder(
+              JsonFactory.builder()
+                  .streamReadConstraints(
+                      StreamReadConstraints.builder()
+                          .maxTokenCount(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TOKEN)
+                          .build())
+                  .build())
           .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
@@ -47,6 +59,11 @@ final class JsonLineCodec implements LineCodec {
     JsonNode json;
     try {
       json = MAPPER.readTree(line);
+    } catch (StreamConstraintsException exception) {
+      throw new IllegalArgumentException(
+          "the line exceeds a limit of the JSON parser, of which the token count rises with -Xmx: "
+              + exception.getOriginalMessage(),
+          exception);
     } catch (JsonProcessingException | CharConversionException exception) {
       String reason =
           exception instanceof JsonProcessingException invalid

@@ -61,26 +61,33 @@ final class ErrorTrials {
 
   /** Returns the first error of the violating recovery after which it needs no further one. */
   NodeAction findRecoveryError(NodeAction lastError) {
-    Violation expected = symptom.violation();
-    List<NodeAction> errors = listErrors(expected.incarnation());
-    for (int keptCount = 1;
-        keptCount < errors.size() && keptCount <= MAX_KEPT_ERROR_COUNT;
-        keptCount++) {
-      Violation actual =
-          BoundedReplay.runScenario(
-                  target,
-                  skipErrors(errors, keptCount),
-                  BoundedReplay.computeEventLimit(history.getContext().getEventCount()))
-              .map(RunOutcome::violation)
-              .orElse(null);
-      if (actual != null
-          && actual.node() == expected.node()
-          && actual.incarnation() == expected.incarnation()
-          && actual.rule() == expected.rule()) {
-        return errors.get(keptCount - 1);
+    List<NodeAction> errors = listErrors(symptom.violation().incarnation());
+    // The recovery passes with the first passedCount errors, and violates with violatedCount.
+    int passedCount = 0;
+    int violatedCount = errors.size();
+    while (violatedCount - passedCount > 1) {
+      int keptCount =
+          passedCount < MAX_KEPT_ERROR_COUNT ? passedCount + 1 : (passedCount + violatedCount) / 2;
+      if (isRecoveryViolated(skipErrors(errors, keptCount))) {
+        violatedCount = keptCount;
+      } else {
+        passedCount = keptCount;
       }
     }
-    return lastError;
+    return violatedCount == errors.size() ? lastError : errors.get(violatedCount - 1);
+  }
+
+  private boolean isRecoveryViolated(Scenario replayed) {
+    Violation expected = symptom.violation();
+    return BoundedReplay.runScenario(
+            target, replayed, BoundedReplay.computeEventLimit(history.getContext().getEventCount()))
+        .map(RunOutcome::violation)
+        .filter(
+            actual ->
+                actual.node() == expected.node()
+                    && actual.incarnation() == expected.incarnation()
+                    && actual.rule() == expected.rule())
+        .isPresent();
   }
 
   /**
@@ -183,7 +190,7 @@ final class ErrorTrials {
     try {
       replayWork +=
           Simulation.runScenario(context, control, FaultPolicy.NONE, false).statistics().getWork();
-    } catch (EventLimitException exception) {
+    } catch (EventLimitException | OutOfMemoryError exception) {
       replayWork += maxWorkPerReplay;
     }
     return hasWindow(replayed, control, window, isEligible);

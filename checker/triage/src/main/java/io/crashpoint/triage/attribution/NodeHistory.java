@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeHistory implements RunListener {
   private static final int MAX_CHECKPOINT_COUNT = 20_000;
 
+  /** For each incarnation. */
+  private static final int MAX_LIMIT_ERROR_COUNT = 64;
+
   /** A checkpoint keeps the snapshots on its disk in memory. */
   private static final long MAX_SNAPSHOT_BYTES = 128 << 20;
 
@@ -70,6 +73,7 @@ final class NodeHistory implements RunListener {
   private final RestartFailures restartFailures = new RestartFailures();
   private final List<NodeAction> failedCalls = new ArrayList<>();
   private final Set<NodeAction> shortWrites = new HashSet<>();
+  private int limitErrorCount;
   private boolean crashInjected;
   private @Nullable CallAddress crashedCall;
   private boolean powerLostAfterSave;
@@ -228,6 +232,7 @@ final class NodeHistory implements RunListener {
 
   private void startIncarnation(int number, Event.DiskOrigin origin) {
     incarnation = number;
+    limitErrorCount = 0;
     startedOnRestoredDisk = origin == Event.DiskOrigin.RESTORED;
     ioError = null;
     earlierError = null;
@@ -252,6 +257,7 @@ final class NodeHistory implements RunListener {
       // A full disk or a descriptor limit fails a call without an injected fault.
       if (called.failed()) {
         recordError(captureNextCall());
+        addLimitError(captureNextCall());
       }
       callObligation = point.validator().captureObligation(node);
       callHost = point.host().get();
@@ -343,6 +349,17 @@ final class NodeHistory implements RunListener {
       while (dropped == snapshotCheckpoints.peek()) {
         snapshotCheckpoints.remove();
       }
+    }
+  }
+
+  /**
+   * An injected error is already listed. A node may repeat a call thousands of times at a limit.
+   */
+  private void addLimitError(NodeAction call) {
+    if (limitErrorCount < MAX_LIMIT_ERROR_COUNT
+        && (failedCalls.isEmpty() || !failedCalls.get(failedCalls.size() - 1).equals(call))) {
+      limitErrorCount++;
+      failedCalls.add(call);
     }
   }
 

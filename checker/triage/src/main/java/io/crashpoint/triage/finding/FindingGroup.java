@@ -1,5 +1,7 @@
 package io.crashpoint.triage.finding;
 
+import io.crashpoint.model.Rule;
+import io.crashpoint.model.Severity;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.step.Mask;
 import java.util.Comparator;
@@ -7,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -56,6 +59,14 @@ public record FindingGroup(
 
   public Violation violation() {
     return example().violation();
+  }
+
+  /** Returns the worst severity of any of its runs. One cause can break several rules. */
+  public Severity getSeverity() {
+    return symptomIds.stream()
+        .flatMap(id -> FindingId.findRule(id).stream())
+        .map(Rule::getSeverity)
+        .reduce(violation().rule().getSeverity(), BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 
   /** Returns only the counts, which are of use to {@link #mergeGroup} alone. */

@@ -1,12 +1,15 @@
 package io.crashpoint.triage.finding;
 
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Violation;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.Mute;
 import io.crashpoint.scenario.config.Signatures;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.trace.Digests;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Optional;
 
 /**
  * Computes the ids of symptoms. Unlike {@linkplain Signatures#computeId that of a finding}, one
@@ -30,6 +33,12 @@ public final class FindingId {
   /** Returns the id of the violation in {@code outcome}, or an empty string. */
   public static String compute(RunOutcome outcome) {
     return outcome.violation() == null ? "" : compute(outcome.violation(), outcome.failureSite());
+  }
+
+  /** Returns the rule that {@code symptomId} names. */
+  static Optional<Rule> findRule(String symptomId) {
+    String ruleId = symptomId.substring(0, Math.max(0, symptomId.lastIndexOf('-')));
+    return Arrays.stream(Rule.values()).filter(rule -> rule.getId().equals(ruleId)).findFirst();
   }
 
   /** Returns whether {@code id} has the format of {@link Signatures#computeId}. */

@@ -138,7 +138,7 @@ final class Spectra {
             addRun(iterator.next(), source, failingRunCount < maxFailingRunCount);
       } catch (EventLimitException exception) {
         remainingEventCount -= source.maxRunEventCount / eventCost;
-      } catch (IllegalStateException | IllegalArgumentException exception) {
+      } catch (IllegalStateException | IllegalArgumentException | OutOfMemoryError error) {
         // An edited scenario that cannot run must not cost the finding.
       }
     }

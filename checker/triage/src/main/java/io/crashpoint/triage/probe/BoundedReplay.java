@@ -29,13 +29,16 @@ public final class BoundedReplay implements RunListener {
     return MAX_EVENT_FACTOR * eventCount + EXTRA_EVENT_COUNT;
   }
 
-  /** Returns the outcome of {@code scenario}, unless it exceeds {@code maxEventCount} events. */
+  /**
+   * Returns the outcome of {@code scenario}, unless it exceeds {@code maxEventCount} events or the
+   * heap.
+   */
   public static Optional<RunOutcome> runScenario(
       LoadedTarget target, Scenario scenario, long maxEventCount) {
     try {
       return Optional.of(
           Simulation.runScenario(target, scenario, new BoundedReplay(maxEventCount)));
-    } catch (EventLimitException exception) {
+    } catch (EventLimitException | OutOfMemoryError exception) {
       return Optional.empty();
     }
   }

@@ -1,5 +1,6 @@
 package io.crashpoint.triage.shrink;
 
+import io.crashpoint.triage.probe.OptionalTrial;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +35,8 @@ final class ShrinkState {
 
   /** Runs {@code candidate}, and returns whether it became the best run. */
   boolean tryCandidate(Candidate candidate) {
-    Trial trial = reproducer.runCandidate(getBest(), candidate);
+    Trial trial =
+        OptionalTrial.runTrial(() -> reproducer.runCandidate(getBest(), candidate)).orElse(null);
     if (trial != null) {
       history.add(trial);
     }
@@ -57,7 +59,9 @@ final class ShrinkState {
     for (int index = invalidIndex - 1;
         index > validIndex;
         index = (validIndex + invalidIndex) / 2) {
-      Reproducer.Verification result = reproducer.verifyTrial(history.get(index));
+      Trial trial = history.get(index);
+      Reproducer.Verification result =
+          OptionalTrial.runTrial(() -> reproducer.verifyTrial(trial)).orElse(null);
       if (result == null) {
         invalidIndex = index;
       } else {

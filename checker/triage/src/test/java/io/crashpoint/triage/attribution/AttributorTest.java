@@ -326,6 +326,26 @@ class AttributorTest {
   }
 
   @Test
+  void ofTheErrorsOfALimitTheCausalOneIsNamed() {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(addBug(storage -> {}).getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                boolean written = new FaultyStorage(environment.getDataDirectory()).writeTwoFiles();
+                return super.startNode(written ? environment : hideRecoveredVote(environment));
+              }
+            });
+    String config =
+        "steps: [{elect: B}, {limit_disk: {nodes: B, free_bytes: 4096, duration: 5s}}, "
+            + KILL
+            + "]";
+
+    assertThat(findCause(target, config).signature())
+        .startsWith("mishandled-error in recovery on identity");
+  }
+
+  @Test
   void violationWithoutACrashIsNamedByItsRule() {
     LoadedTarget target =
         raft.withTarget(

@@ -122,6 +122,23 @@ final class FaultyStorage {
     }
   }
 
+  /** Returns whether the first of two files could be written. The other one is never needed. */
+  boolean writeTwoFiles() {
+    boolean written = tryWrite(file);
+    boolean unused = tryWrite(directory.resolve("unused"));
+    return written;
+  }
+
+  private static boolean tryWrite(Path path) {
+    try {
+      Files.writeString(
+          path, CONTENT.repeat(2_000), StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+      return true;
+    } catch (IOException exception) {
+      return false;
+    }
+  }
+
   private void checkFile() throws IOException {
     if (!Files.exists(file) || !Files.readString(file).equals(CONTENT)) {
       throw new IOException("the identity is damaged");

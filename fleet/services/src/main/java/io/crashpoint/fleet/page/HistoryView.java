@@ -55,8 +55,8 @@ public record HistoryView(
   /** Only a campaign with a baseline can show that an absent finding is fixed. */
   public String getState(FindingHistory finding) {
     if (finding.last().equals(history.getLastNight())) {
-      return finding.first().equals(finding.last()) ? "new" : "ongoing";
+      return finding.isNewOnLastNight() ? "new" : "ongoing";
     }
-    return finding.fixed() == null ? "absent" : "fixed";
+    return finding.isFixed() ? "fixed" : "absent";
   }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The nights of one finding.
  *
- * @param fixed the night after {@code last} that showed its fix, or null
+ * @param fixed the last night that showed its fix, or null; before {@code last} if it has returned
  * @param runCounts by {@link Night#number}, for those of {@link History#nights} that showed it
  */
 public record FindingHistory(
@@ -18,6 +18,18 @@ public record FindingHistory(
     @Nullable Night fixed,
     SortedMap<Long, Long> runCounts) {
   private static final MathContext RATE_PRECISION = new MathContext(2);
+
+  public boolean isFixed() {
+    return fixed != null && fixed.number() > last.number();
+  }
+
+  /** Returns whether {@code last} is its first night, or its first after a fix. */
+  public boolean isNewOnLastNight() {
+    return first.equals(last)
+        || (fixed != null
+            && !isFixed()
+            && runCounts.subMap(fixed.number(), last.number()).isEmpty());
+  }
 
   /** Returns the share of the runs of {@code night} that showed the finding, for a table cell. */
   public String formatRate(Night night) {

@@ -43,7 +43,7 @@ public record History(List<Night> nights, List<FindingHistory> findings) {
     for (FindingHistory absent : findings) {
       String id = absent.facts().id();
       if (!replacedIds.contains(id)) {
-        Night fixed = absent.fixed() == null && fixedIds.contains(id) ? night : absent.fixed();
+        Night fixed = !absent.isFixed() && fixedIds.contains(id) ? night : absent.fixed();
         updatedById.put(
             id,
             new FindingHistory(
@@ -62,13 +62,16 @@ public record History(List<Night> nights, List<FindingHistory> findings) {
     SortedMap<Long, Long> runCounts =
         earlier == null ? new TreeMap<>() : copyCounts(earlier, night);
     runCounts.put(night.number(), occurrence.runCount());
+    Night known = occurrence.firstNight();
+    Night first =
+        known == null ? night : new Night(0, known.date(), known.build(), known.runCount());
     return earlier == null
-        ? new FindingHistory(occurrence.facts(), night, night, null, runCounts)
+        ? new FindingHistory(occurrence.facts(), first, night, null, runCounts)
         : new FindingHistory(
             occurrence.facts().mergeEarlier(earlier.facts()),
             earlier.first(),
             night,
-            null,
+            earlier.fixed(),
             runCounts);
   }
 

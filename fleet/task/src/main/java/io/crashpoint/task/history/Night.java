@@ -3,7 +3,7 @@ package io.crashpoint.task.history;
 /**
  * One campaign of a {@link History}.
  *
- * @param number counts the campaigns of that history from 1
+ * @param number counts the campaigns of that history from 1; 0 for one of another history
  * @param date its start in UTC as YYYY-MM-DD; empty if its release recorded none
  * @param build the build id of its target
  */

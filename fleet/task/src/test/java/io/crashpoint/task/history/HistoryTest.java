@@ -43,7 +43,7 @@ class HistoryTest {
     FindingHistory finding = history.findings().get(0);
     assertThat(List.of(finding.first().build(), finding.last().build()))
         .containsExactly("build 2", "build 5");
-    assertThat(finding.fixed()).isNull();
+    assertThat(finding.isFixed()).isFalse();
     assertThat(finding.formatRate(history.getLastNight())).isEqualTo("rerun");
     assertThat(finding.facts().profiles()).containsExactly("large", "small");
     assertThat(finding.facts().occursWithDefaults()).isTrue();
@@ -77,5 +77,35 @@ class HistoryTest {
     assertThat(findingsById.get("21-0").runCounts()).isEmpty();
     assertThat(findingsById.get("a").runCounts()).hasSize(History.MAX_NIGHT_COUNT);
     assertThat(findingsById.get("a").first().date()).isEqualTo("date 1");
+  }
+
+  @Test
+  void aReturnedFindingIsNewOnceAndKeepsTheNightOfItsFix() {
+    addNight(List.of(), createOccurrence("a", "a", 3, "small"));
+    addNight(List.of("a"));
+    addNight(List.of(), createOccurrence("a", "a", 3, "small"));
+
+    assertThat(history.findings().get(0).isNewOnLastNight()).isTrue();
+    assertThat(history.nights())
+        .map(history.findings().get(0)::formatRate)
+        .containsExactly("0.1%", "fixed", "0.1%");
+
+    addNight(List.of(), createOccurrence("a", "a", 3, "small"));
+    assertThat(history.findings().get(0).isNewOnLastNight()).isFalse();
+
+    addNight(List.of("a"));
+    assertThat(history.findings().get(0).fixed().build()).isEqualTo("build 5");
+  }
+
+  @Test
+  void aFindingOfALocalBaselineIsNotNewOnAFleet() {
+    FindingFacts facts = createOccurrence("a", "a", 1, "small").facts();
+
+    addNight(
+        List.of(),
+        new NightFindings.Occurrence(facts, "a", 1, new Night(1, "date", "local build", 5)));
+
+    assertThat(history.findings().get(0).isNewOnLastNight()).isFalse();
+    assertThat(history.findings().get(0).first().build()).isEqualTo("local build");
   }
 }
