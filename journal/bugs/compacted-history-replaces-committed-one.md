@@ -18,8 +18,11 @@ A snapshot kept only its last term. Nothing could compare a committed entry with
 
 ## Fix
 
-A snapshot records where each of its last 256 terms starts; its file has version 2. A follower compares its commit index with them
+A snapshot records where each of its terms starts; its file has version 2. A follower compares its commit index with them
 before an install, and so does an export. Both counts are now 0.
 
-The bound keeps each chunk small. A conflict before those terms, or within a snapshot of an earlier release, is seen only if the terms descend.
+Release 0.5.0 kept only the last 256 terms, and saw an earlier conflict only if the terms descended. Now all are kept, at 16 bytes each, and only a transfer's first chunk carries them.
+That message holds a million with the default chunk size. The terms that an earlier release dropped cannot be recovered, and `cluster export` warns if it needs one.
+Stopping a follower there would stop healthy upgrades.
+
 An entry that a node does not know is committed is still overwritten: the node cannot tell it from an uncommitted one.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `ReplicatedDatabaseTest.backupHoldsFileThatIsFoundDamagedMeanwhile`, `LostFilesTest`
+- Test: `ReplicatedDatabaseTest.backupHoldsFileThatIsFoundDamagedMeanwhile`, `damagedFileIsKeptUntilAnIntactCopyReplacesIt`, `LostFilesTest`
 
 ## Symptom
 
@@ -16,4 +16,5 @@ Only a restore from directories [compared the files with the rows](restore-witho
 
 ## Fix
 
-A backup also holds every file that a row named at its start, from a peer if necessary. Both kinds of restore now share the comparison.
+A backup holds the files that the rows name when its snapshot is captured, from a peer if necessary, or it fails. A damaged file stays until an intact copy replaces it.
+Both kinds of restore now share the comparison.

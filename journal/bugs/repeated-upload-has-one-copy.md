@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `ReplicatedDatabaseTest.repeatedUploadReachesMajorityAgain`, `repeatedTransactionPushesItsFileAgain`
+- Test: `ReplicatedDatabaseTest.repeatedUploadReachesMajorityAgain`, `repeatedTransactionPushesItsFileAgain`, `fileReachesMajorityIfDiskIsReplacedBeforeItsTransaction`, `startedMemberWaitsForCommandWhoseFileWasPushedBeforeItsStart`
 
 ## Symptom
 
@@ -17,4 +17,6 @@ The leader remembered each push for 1,000 versions, and skipped another push of 
 
 Every upload pushes its file, and the record of that push serves only the one transaction that follows.
 
-A disk can still be replaced between a push and its own transaction. The member then lacks the file until its next synchronization, 2 s later.
+A disk could still be replaced between a push and its own transaction. So a member now asks the leader for a version after each start, and is ready only with the files of that version.
+The leader then repeats every earlier push, unless it has proposed the push's command, in which case it answers with that command's version.
+Confirming the copies after the commit was rejected: it costs a round trip for each file, and a repeated request would see the row before the confirmation.

@@ -32,6 +32,12 @@ final class FleetInitCommand implements Callable<Integer> {
   private List<String> sources = new ArrayList<>();
 
   @Option(
+      names = "--accept-missing-entries",
+      description =
+          "Restores directories even if a damaged log lacks results, which are then lost.")
+  private boolean acceptMissingEntries;
+
+  @Option(
       names = "--secrets-only",
       description = "Creates no replicas, for coordinators on SQLite or PostgreSQL.")
   private boolean secretsOnly;
@@ -72,7 +78,7 @@ final class FleetInitCommand implements Callable<Integer> {
               + " lacks the tokens or the certificate, so workers and submitters need the new ones");
     }
     if (config != null) {
-      setup.createReplicas(config, sources);
+      setup.createReplicas(config, sources, acceptMissingEntries);
     }
     setup.createSecrets(hosts);
     System.out.println(

@@ -1,6 +1,8 @@
 package io.crashpoint.server;
 
 import io.crashpoint.raft.DirectorySummary;
+import io.crashpoint.raft.ExportOptions;
+import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.admin.Backups;
 import io.crashpoint.server.config.ClusterIdentity;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code crashpoint cluster export}: a backup of a cluster that cannot run. */
@@ -21,6 +24,11 @@ import picocli.CommandLine.Parameters;
         "Saves the newest history in stopped node directories as a backup, and changes none of them. Name all that survive: the writes of an omitted one can be lost.")
 final class ClusterExportCommand implements Callable<Integer> {
   @Mixin private OutputOption output = new OutputOption();
+
+  @Option(
+      names = "--accept-missing-entries",
+      description = "Exports even if a damaged log lacks entries, whose writes are then lost.")
+  private boolean acceptMissingEntries;
 
   @Parameters(
       arity = "1..*",
@@ -46,9 +54,16 @@ final class ClusterExportCommand implements Callable<Integer> {
     }
     if (clusterIds.stream().distinct().count() > 1) {
       throw new IllegalArgumentException(
-          "the directories belong to different clusters; name those of one");
+          clusterIds.contains(RaftNode.NO_CLUSTER_ID)
+              ? "the directories may belong to different clusters, since only some have a cluster id; if they do not, first run `crashpoint cluster adopt` for the others"
+              : "the directories belong to different clusters; name those of one");
     }
-    DirectorySummary newest = Backups.exportDirectories(directories, file);
+    DirectorySummary newest =
+        Backups.exportDirectories(
+            directories,
+            file,
+            new ExportOptions(
+                clusterIds.get(0), this::handleLoss, ClusterExportCommand::printWarning));
     System.out.println(
         "Saved "
             + newest.directory()
@@ -69,13 +84,17 @@ final class ClusterExportCommand implements Callable<Integer> {
             + summary.lastTerm()
             + ", last index "
             + summary.lastIndex());
-    if (summary.missingEntryCount() > 0) {
-      System.err.println(
-          "warning: "
-              + summary.directory()
-              + " lacks its last "
-              + summary.missingEntryCount()
-              + " synced entries: the log is damaged, or was copied while the node ran");
+  }
+
+  private void handleLoss(String loss) {
+    if (!acceptMissingEntries) {
+      throw new IllegalArgumentException(
+          loss + ". Name an intact copy, or pass --accept-missing-entries to lose their writes");
     }
+    printWarning(loss);
+  }
+
+  private static void printWarning(String warning) {
+    System.err.println("warning: " + warning);
   }
 }

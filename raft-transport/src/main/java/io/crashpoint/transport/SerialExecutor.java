@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 public final class SerialExecutor implements ProtocolExecutor {
   private final DefaultEventExecutor executor;
   private final Consumer<Throwable> failureHandler;
+  private volatile long taskStartNanos;
+  private volatile boolean taskRunning;
 
   public SerialExecutor(String name, Consumer<Throwable> failureHandler) {
     this.failureHandler = failureHandler;
@@ -27,6 +29,11 @@ public final class SerialExecutor implements ProtocolExecutor {
     executor.schedule(() -> runGuarded(task), delayMillis, TimeUnit.MILLISECONDS);
   }
 
+  /** Returns for how long the current task has run, or 0 if there is none. */
+  public long getTaskMillis() {
+    return taskRunning ? TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - taskStartNanos) : 0;
+  }
+
   /** Ends the thread after the queued tasks, and drops the timers. */
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for the thread.
   public void stopThread() {
@@ -34,10 +41,14 @@ public final class SerialExecutor implements ProtocolExecutor {
   }
 
   private void runGuarded(Runnable task) {
+    taskStartNanos = System.nanoTime();
+    taskRunning = true;
     try {
       task.run();
     } catch (Throwable cause) {
       failureHandler.accept(cause);
+    } finally {
+      taskRunning = false;
     }
   }
 }

@@ -73,6 +73,7 @@ public record Message(
   /**
    * One block of a snapshot. An {@link AppendAccepted} answers the last one after the install.
    *
+   * @param metadata with only the last of its terms, unless {@code offset} is 0
    * @param checksum the CRC-32C of {@code data}, carried from the sender's file to the receiver's
    */
   public record SnapshotChunk(

@@ -131,13 +131,61 @@ class BackupTest {
   }
 
   @Test
-  void exportCountsSyncedEntriesThatTheLogLacks() throws IOException {
+  void exportRefusesLogThatLacksSyncedEntries() throws IOException {
     cluster.close();
     Path segment = cluster.getDirectory(A).resolve("log/0000000000000000001.log");
     assertThat(exportNodes(A).missingEntryCount()).isZero();
     TestFiles.flipBit(segment, (int) Files.size(segment) - 1);
 
-    assertThat(exportNodes(A).missingEntryCount()).isOne();
+    assertThatThrownBy(() -> exportNodes(A)).hasMessageContaining("lacks its last 1 synced");
+    List<String> losses = new ArrayList<>();
+    ExportOptions options = new ExportOptions(RaftNode.NO_CLUSTER_ID, losses::add, losses::add);
+    assertThat(
+            Backups.exportDirectories(List.of(cluster.getDirectory(A)), file, options)
+                .missingEntryCount())
+        .isOne();
+    assertThat(losses).hasSize(1);
+  }
+
+  @Test
+  void exportRefusesDamagedLogUnlessAnotherHasItsEntries() throws IOException {
+    cluster.setIsolated(C, true);
+    cluster.writeText("b");
+    cluster.close();
+    Path segment = cluster.getDirectory(A).resolve("log/0000000000000000001.log");
+    TestFiles.flipBit(segment, (int) Files.size(segment) - 1);
+
+    assertThatThrownBy(() -> exportNodes(C, A)).hasMessageContaining("node-0 lacks its last 1");
+    assertThat(file).doesNotExist();
+    assertThat(exportNodes(A, B, C).directory()).isEqualTo(cluster.getDirectory(B));
+  }
+
+  @Test
+  void exportAcceptsLongerLogThatInterruptedInstallReplaces() throws IOException {
+    cluster.setIsolated(A, true);
+    for (int count = 0; count < 10; count++) {
+      var unused = cluster.getNode(A).proposeCommand(new byte[] {'x'});
+    }
+    cluster.writeText("b");
+    int leaderId = cluster.findLeader();
+    cluster.awaitResult(cluster.getNode(leaderId).takeSnapshot());
+    cluster.close();
+    TestFiles.replaceTree(
+        cluster.getDirectory(leaderId).resolve("snapshot"),
+        cluster.getDirectory(A).resolve("snapshot"));
+
+    assertThat(exportNodes(A).missingEntryCount()).isZero();
+  }
+
+  @Test
+  void exportAssumesClusterOfDirectoryWithoutId() throws IOException {
+    cluster.close();
+    NodeDirectories.assignClusterId(cluster.getDirectory(B), NEW_ID);
+    List<Path> directories = List.of(cluster.getDirectory(A), cluster.getDirectory(B));
+
+    Backups.exportDirectories(directories, file, new ExportOptions(NEW_ID, loss -> {}, text -> {}));
+
+    assertThat(Backups.verifyBackup(file).clusterId()).isEqualTo(NEW_ID);
   }
 
   @Test

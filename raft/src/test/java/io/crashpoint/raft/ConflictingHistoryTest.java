@@ -28,7 +28,9 @@ class ConflictingHistoryTest {
     "1, 1, 0, bbbbbbbbbbbbbb, c",
     "8, 1, 0, bbbbbbbbbbbbbb, c",
     "0, 1, 0, b, cccccccccccccc",
-    "1, 4, 0, b, cccccccccccccc"
+    "1, 4, 0, b, cccccccccccccc",
+    // Release 0.5.0 kept the last 256 terms of a snapshot.
+    "260, 1, 0, bbbbbbbbbbbbbb, c"
   })
   void atMostOneHistoryServes(
       int abandonedRestartCount,

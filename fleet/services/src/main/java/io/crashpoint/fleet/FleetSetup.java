@@ -111,6 +111,15 @@ public final class FleetSetup {
    */
   public void createReplicas(ReplicaConfig config, List<String> sources)
       throws IOException, InterruptedException {
+    createReplicas(config, sources, false);
+  }
+
+  /**
+   * For {@code acceptMissingEntries}, see {@link LedgerBackups#restoreDirectories(List, boolean)}.
+   */
+  public void createReplicas(
+      ReplicaConfig config, List<String> sources, boolean acceptMissingEntries)
+      throws IOException, InterruptedException {
     List<Path> destinations =
         IntStream.range(0, config.replicas().size()).mapToObj(this::locateReplica).toList();
     for (Path destination : destinations) {
@@ -126,7 +135,10 @@ public final class FleetSetup {
           destinations.stream()
               .map(path -> temporaryDirectory.resolve(path.getFileName()))
               .toList();
-      fillDirectories(new LedgerBackups(drafts, temporaryDirectory, config.clusterId()), sources);
+      fillDirectories(
+          new LedgerBackups(drafts, temporaryDirectory, config.clusterId()),
+          sources,
+          acceptMissingEntries);
       Files.deleteIfExists(coordinatorDirectory.resolve(ReplicaConfig.PEER_TOKEN_FILE));
       AccessToken.readOrCreateFile(coordinatorDirectory.resolve(ReplicaConfig.PEER_TOKEN_FILE));
       Certificates.createCertificate(
@@ -148,7 +160,8 @@ public final class FleetSetup {
    * {@code sources} is empty, the directories of stopped replicas, or one of: a JDBC URL, a file
    * with one, a SQLite ledger, or a backup. The content of a file decides, not its name.
    */
-  private static void fillDirectories(LedgerBackups backups, List<String> sources)
+  private static void fillDirectories(
+      LedgerBackups backups, List<String> sources, boolean acceptMissingEntries)
       throws IOException, InterruptedException {
     if (sources.isEmpty()) {
       backups.formatDirectories();
@@ -161,7 +174,7 @@ public final class FleetSetup {
     List<Path> paths = sources.stream().map(Path::of).toList();
     Path path = paths.get(0);
     if (paths.stream().allMatch(Files::isDirectory)) {
-      reportOmittedCampaigns(backups.restoreDirectories(paths));
+      reportOmittedCampaigns(backups.restoreDirectories(paths, acceptMissingEntries));
     } else if (paths.size() > 1 || !Files.isRegularFile(path)) {
       throw new IllegalArgumentException(
           "--from must be one existing file, one jdbc:postgresql: URL, or existing directories");

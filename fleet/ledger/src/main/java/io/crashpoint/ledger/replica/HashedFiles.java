@@ -13,8 +13,10 @@ import java.nio.file.StandardCopyOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +40,14 @@ public final class HashedFiles {
 
   private final Path directory;
 
-  /** The files whose last read failed. They are not deleted, since the error may be transient. */
+  /**
+   * The files whose last read failed or had another hash. The error may be transient, so only an
+   * intact copy replaces one.
+   */
   private final Set<String> unreadableHashes = ConcurrentHashMap.newKeySet();
+
+  /** The {@link System#nanoTime} since which each thread has waited for the disk. */
+  private final Map<Thread, Long> waitStartNanos = new ConcurrentHashMap<>();
 
   /** Creates {@code directory} if necessary, and deletes what interrupted writes have left. */
   HashedFiles(Path directory) throws IOException {
@@ -66,6 +74,22 @@ public final class HashedFiles {
     return unreadableHashes.contains(hash);
   }
 
+  /** Returns for how long the oldest read or write in progress has waited for the disk. */
+  long getStallMillis() {
+    long timeNanos = System.nanoTime();
+    return waitStartNanos.values().stream()
+        .mapToLong(startNanos -> TimeUnit.NANOSECONDS.toMillis(timeNanos - startNanos))
+        .reduce(0, Math::max);
+  }
+
+  private void beginWait() {
+    waitStartNanos.put(Thread.currentThread(), System.nanoTime());
+  }
+
+  private void endWait() {
+    waitStartNanos.remove(Thread.currentThread());
+  }
+
   public boolean hasFile(String hash) {
     return Files.exists(locateFile(hash));
   }
@@ -77,6 +101,15 @@ public final class HashedFiles {
 
   /** Returns once {@code content} is durable; throws if it does not have the hash {@code hash}. */
   void saveFile(String hash, InputStream content) throws IOException {
+    beginWait();
+    try {
+      writeFile(hash, content);
+    } finally {
+      endWait();
+    }
+  }
+
+  private void writeFile(String hash, InputStream content) throws IOException {
     Path temporaryFile = Files.createTempFile(directory.resolve(TEMPORARY_DIRECTORY), hash, "");
     try {
       MessageDigest digest = ArtifactTable.createDigest();
@@ -96,16 +129,19 @@ public final class HashedFiles {
     }
   }
 
-  private static void copyContent(String hash, InputStream content, OutputStream output)
+  private void copyContent(String hash, InputStream content, OutputStream output)
       throws IOException {
     byte[] buffer = new byte[16 << 10];
     while (true) {
       int byteCount;
       try {
+        // A slow sender is no stall of this disk.
+        endWait();
         byteCount = content.read(buffer);
       } catch (IOException exception) {
         throw new ContentException("cannot read the content of the file " + hash, exception);
       }
+      beginWait();
       if (byteCount < 0) {
         return;
       }
@@ -113,29 +149,28 @@ public final class HashedFiles {
     }
   }
 
-  /**
-   * Returns null if the file is missing or unreadable. One with other content is deleted, so that
-   * it is fetched again.
-   */
-  public byte @Nullable [] readFile(String hash) throws IOException {
-    byte[] content;
+  /** Returns null if the file is missing, unreadable or damaged. */
+  public byte @Nullable [] readFile(String hash) {
+    String problem;
+    beginWait();
     try {
-      content = Files.readAllBytes(locateFile(hash));
+      byte[] content = Files.readAllBytes(locateFile(hash));
+      if (ArtifactTable.computeHash(content).equals(hash)) {
+        unreadableHashes.remove(hash);
+        return content;
+      }
+      problem = "it is damaged";
     } catch (NoSuchFileException missing) {
       return null;
     } catch (IOException exception) {
-      if (unreadableHashes.add(hash)) {
-        LoggerFactory.getLogger(HashedFiles.class)
-            .warn("cannot read {}: {}", locateFile(hash), exception.toString());
-      }
-      return null;
+      problem = exception.toString();
+    } finally {
+      endWait();
     }
-    unreadableHashes.remove(hash);
-    if (ArtifactTable.computeHash(content).equals(hash)) {
-      return content;
+    if (unreadableHashes.add(hash)) {
+      LoggerFactory.getLogger(HashedFiles.class)
+          .warn("cannot read {}: {}", locateFile(hash), problem);
     }
-    LoggerFactory.getLogger(HashedFiles.class).warn("deleting the damaged {}", locateFile(hash));
-    Files.deleteIfExists(locateFile(hash));
     return null;
   }
 }

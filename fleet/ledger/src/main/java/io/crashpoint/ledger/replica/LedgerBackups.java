@@ -3,6 +3,7 @@ package io.crashpoint.ledger.replica;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.LedgerImport;
+import io.crashpoint.raft.ExportOptions;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.admin.Backups;
@@ -17,10 +18,12 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.Deflater;
@@ -120,9 +123,16 @@ public final class LedgerBackups {
    */
   public SortedSet<String> restoreDirectories(List<Path> sources)
       throws IOException, InterruptedException {
-    exportDirectories(sources);
+    return restoreDirectories(sources, false);
+  }
+
+  /** Refuses a source whose damaged log costs transactions, unless {@code acceptMissingEntries}. */
+  public SortedSet<String> restoreDirectories(List<Path> sources, boolean acceptMissingEntries)
+      throws IOException, InterruptedException {
+    exportDirectories(sources, acceptMissingEntries);
     return restoreWithIntactFiles(
-        sources, /* mayBeStale= */ 2 * sources.size() <= directories.size());
+        sources,
+        /* mayBeStale= */ acceptMissingEntries || 2 * sources.size() <= directories.size());
   }
 
   /**
@@ -140,22 +150,35 @@ public final class LedgerBackups {
         .restoreMembers(List.of());
     SortedSet<String> campaignIds;
     try (ReplicatedDatabase database = openOnlyReplica(temporaryId, directory)) {
+      database.verifyStructure();
       Ledger.wrapDatabase(database).prepareRestoredLedger(mayBeStale);
       Set<String> lostHashes = new HashSet<>(database.listNamedHashes());
       lostHashes.removeAll(intactHashes);
       campaignIds = LostFiles.deleteOwners(database, lostHashes);
     }
-    exportDirectories(List.of(directory));
+    exportDirectories(List.of(directory), false);
     restoreMembers(List.of(firstDirectory));
     return campaignIds;
   }
 
-  private void exportDirectories(List<Path> sources) throws IOException {
+  private void exportDirectories(List<Path> sources, boolean acceptMissingEntries)
+      throws IOException {
+    Consumer<String> warningHandler = LoggerFactory.getLogger(LedgerBackups.class)::warn;
+    Consumer<String> refusal =
+        loss -> {
+          throw new IllegalArgumentException(
+              loss
+                  + ". Name an intact copy, or pass --accept-missing-entries to `fleet init` to lose their results");
+        };
     Path backup = temporaryDirectory.resolve(LOG_ENTRY);
     Files.deleteIfExists(backup);
     Backups.exportDirectories(
         sources.stream().map(source -> source.resolve(ReplicatedDatabase.RAFT_DIRECTORY)).toList(),
-        backup);
+        backup,
+        new ExportOptions(
+            RaftNode.NO_CLUSTER_ID,
+            acceptMissingEntries ? warningHandler : refusal,
+            warningHandler));
   }
 
   /** Copies and migrates the SQLite or PostgreSQL ledger at {@code url}, which stays unchanged. */
@@ -167,7 +190,7 @@ public final class LedgerBackups {
       LedgerImport.copyLedger(url, target, temporaryDirectory);
       target.takeSnapshot().join();
     }
-    exportDirectories(List.of(directory));
+    exportDirectories(List.of(directory), false);
     restoreMembers(List.of(directory));
   }
 
@@ -212,15 +235,27 @@ public final class LedgerBackups {
       for (String hash : HashedFiles.listHashes(fileDirectory)) {
         if (!files.hasFile(hash)) {
           Path file = fileDirectory.resolve(hash);
-          try (InputStream content = Files.newInputStream(file)) {
+          try (InputStream content = openSource(file)) {
             files.saveFile(hash, content);
           } catch (HashedFiles.ContentException exception) {
-            LoggerFactory.getLogger(LedgerBackups.class).warn("skipping the damaged {}", file);
+            LoggerFactory.getLogger(LedgerBackups.class)
+                .warn(
+                    "skipping the damaged {}: {}",
+                    file,
+                    Objects.requireNonNullElse(exception.getCause(), exception).toString());
           }
         }
       }
     }
     return files.listHashes();
+  }
+
+  private static InputStream openSource(Path file) throws HashedFiles.ContentException {
+    try {
+      return Files.newInputStream(file);
+    } catch (IOException exception) {
+      throw new HashedFiles.ContentException("cannot open " + file, exception);
+    }
   }
 
   private Path createRaftDirectory(int memberId) throws IOException {

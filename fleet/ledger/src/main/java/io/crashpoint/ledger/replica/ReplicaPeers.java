@@ -11,6 +11,6 @@ public interface ReplicaPeers {
   /** Returns the file {@code hash} of any other member. */
   byte[] fetchFile(String hash) throws IOException, InterruptedException;
 
-  /** Calls {@link ReplicatedDatabase#queryVersion} on {@code memberId}. */
+  /** Calls {@link ReplicatedDatabase#admitMember} on {@code memberId}. */
   long fetchVersion(int memberId) throws IOException, InterruptedException;
 }

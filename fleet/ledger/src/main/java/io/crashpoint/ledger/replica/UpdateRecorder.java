@@ -38,7 +38,7 @@ final class UpdateRecorder implements Transaction.Interceptor {
     if (!sql.startsWith("SELECT")) {
       updates.add(new ReplicaCommand.Update(sql, convertedRows));
     }
-    return convertedRows;
+    return ValueChecksums.addChecksums(convertedRows);
   }
 
   private @Nullable Object convertValue(@Nullable Object value) {
@@ -53,12 +53,24 @@ final class UpdateRecorder implements Transaction.Interceptor {
         : value;
   }
 
+  /** Returns the hash in the stored {@code name} of a file. */
+  static String parseName(String name) throws SQLException {
+    String hash = name.startsWith(NAME_PREFIX) ? name.substring(NAME_PREFIX.length()) : "";
+    if (!ArtifactTable.isHash(hash)) {
+      throw DatabaseFile.createDamageError("a stored name of a file is damaged");
+    }
+    return hash;
+  }
+
   @Override
   public byte[] readBytes(ResultSet results, int column) throws SQLException {
-    if (!(results.getObject(column) instanceof String name)) {
-      return results.getBytes(column);
+    Object value = results.getObject(column);
+    if (!(value instanceof String name)) {
+      return value instanceof byte[] stored
+          ? ValueChecksums.removeChecksum(stored)
+          : results.getBytes(column);
     }
-    String hash = name.substring(NAME_PREFIX.length());
+    String hash = parseName(name);
     try {
       byte[] content = newFiles.get(hash);
       return content != null ? content : files.loadFile(hash);

@@ -32,7 +32,7 @@ final class ReplicaStateTest {
   }
 
   @AfterEach
-  void closeStates() throws SQLException {
+  void closeStates() throws SQLException, IOException {
     leader.closeConnection();
     follower.closeConnection();
   }

@@ -14,12 +14,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -201,6 +204,65 @@ final class ReplicatedDatabaseTest {
     saveItem(leader, 1, content);
     replicas.stopMember(leaderId);
     assertThat(listItems(replicas.waitForLeader())).containsExactly(content);
+  }
+
+  @Test
+  void fileReachesMajorityIfDiskIsReplacedBeforeItsTransaction() throws Exception {
+    byte[] content = createLargeContent(1);
+    replicas.fileFaultIds.add(otherFollowerId);
+    leader.stageValue(ArtifactTable.computeHash(content), content);
+    replicas.stopMember(followerId);
+    PrivateDirectories.createEmptyDirectory(replicas.getDirectory(followerId));
+    replicas.startMembers();
+    replicas.waitUntilReady(followerId);
+
+    saveItem(leader, 1, content);
+    replicas.stopMember(leaderId);
+    assertThat(listItems(replicas.waitForLeader())).containsExactly(content);
+  }
+
+  @Test
+  void startedMemberWaitsForCommandWhoseFileWasPushedBeforeItsStart() throws Exception {
+    byte[] content = createLargeContent(1);
+    long version = leader.queryVersion();
+    leader
+        .getFileReplicator()
+        .replicateFiles(
+            Map.of(ArtifactTable.computeHash(content), content), version, leader.getLeadership());
+
+    assertThat(leader.admitMember()).isEqualTo(version + 1);
+  }
+
+  /** Reading a FIFO blocks until it has a writer. */
+  @Test
+  @Tag("long")
+  void leaderWithBlockedFileStoreIsNotReadyAndTransfersLeadership() throws Exception {
+    String hash = ArtifactTable.computeHash(new byte[0]);
+    Path fifo = leader.getFileReplicator().getFiles().locateFile(hash);
+    assertThat(new ProcessBuilder("mkfifo", fifo.toString()).start().waitFor()).isZero();
+    CompletableFuture<?> blockedRead =
+        CompletableFuture.supplyAsync(() -> leader.findLocalValue(hash));
+
+    TestReplicas.waitUntil("another member leads", () -> replicas.waitForLeader() != leader);
+
+    assertThat(leader.isReady()).isFalse();
+    saveItem(replicas.waitForLeader(), 1, createLargeContent(1));
+    replicas.waitForLeader().writeBackup(OutputStream.nullOutputStream());
+    Files.newOutputStream(fifo).close();
+    blockedRead.join();
+    assertThat(leader.isReady()).isTrue();
+  }
+
+  @Test
+  void damagedFileIsKeptUntilAnIntactCopyReplacesIt() throws Exception {
+    String hash = saveItem(leader, 1, createLargeContent(1));
+    Path file = leader.getFileReplicator().getFiles().locateFile(hash);
+    Files.write(file, createLargeContent(2));
+    replicas.fileFaultIds.addAll(List.of(followerId, otherFollowerId));
+
+    assertThatThrownBy(() -> leader.writeBackup(OutputStream.nullOutputStream()))
+        .hasMessageContaining(hash);
+    assertThat(file).exists();
   }
 
   @Test

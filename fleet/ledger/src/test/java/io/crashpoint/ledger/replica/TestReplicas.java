@@ -66,7 +66,7 @@ public final class TestReplicas implements AutoCloseable {
     return waitForLeader();
   }
 
-  private void startMember(int memberId) throws IOException {
+  void startMember(int memberId) throws IOException {
     Membership membership = new Membership(clusterId, memberId, directories.size());
     members.put(
         memberId,
@@ -210,7 +210,7 @@ public final class TestReplicas implements AutoCloseable {
 
     @Override
     public long fetchVersion(int memberId) throws IOException {
-      return findPeer(membership.memberId(), memberId).orElseThrow(IOException::new).queryVersion();
+      return findPeer(membership.memberId(), memberId).orElseThrow(IOException::new).admitMember();
     }
   }
 }

@@ -39,7 +39,7 @@ final class PeerRoutes {
     config.routes.head(filePath, requireToken(this::checkFile));
     config.routes.get(
         PATH_PREFIX + "version",
-        requireToken(context -> context.result(Codec.encodeValue(database.queryVersion()))));
+        requireToken(context -> context.result(Codec.encodeValue(database.admitMember()))));
     config.routes.post(
         PATH_PREFIX + "cycles",
         requireToken(

@@ -1,13 +1,19 @@
 package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.DirectorySummary;
+import io.crashpoint.raft.ExportOptions;
 import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.RaftNode;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
 
 /** Reads stopped directories without changing them, and saves the newest history as a backup. */
 public final class DirectoryExport implements Closeable {
@@ -19,7 +25,7 @@ public final class DirectoryExport implements Closeable {
   private final Path directory;
   private final OfflineStorage offline;
 
-  private record Content(DirectorySummary summary, StoredHistory history) {}
+  private record Content(DirectorySummary summary, long term, StoredHistory history) {}
 
   private DirectoryExport(Path directory) {
     this.directory = directory;
@@ -34,11 +40,16 @@ public final class DirectoryExport implements Closeable {
   }
 
   /** See {@code Backups.exportDirectories}. Only one log is in memory at a time. */
-  public static DirectorySummary exportDirectories(List<Path> directories, Path file)
-      throws IOException {
+  public static DirectorySummary exportDirectories(
+      List<Path> directories, Path file, ExportOptions options) throws IOException {
     List<DirectorySummary> summaries = new ArrayList<>();
+    Map<Path, Long> terms = new HashMap<>();
     for (Path directory : directories) {
-      summaries.add(inspectDirectory(directory));
+      try (DirectoryExport export = new DirectoryExport(directory)) {
+        Content content = export.readContent();
+        summaries.add(content.summary());
+        terms.put(directory, content.term());
+      }
     }
     DirectorySummary newest =
         summaries.stream()
@@ -48,13 +59,18 @@ public final class DirectoryExport implements Closeable {
       Content content = export.readContent();
       StoredHistory history = content.history();
       for (DirectorySummary other : summaries) {
+        requireSameCluster(newest, other, options);
         requireSameHistory(content, other);
+      }
+      for (DirectorySummary other : summaries) {
+        reportDoubts(content, other, Objects.requireNonNull(terms.get(other.directory())), options);
       }
       SnapshotReader snapshot = history.snapshot();
       long snapshotIndex = snapshot == null ? 0 : snapshot.getMetadata().index();
       List<LogEntry> entries =
           history.entries().stream().filter(entry -> entry.index() > snapshotIndex).toList();
-      BackupWriter.saveBackup(new BackupStream(newest.clusterId(), snapshot, entries), file);
+      BackupWriter.saveBackup(
+          new BackupStream(getClusterId(newest, options), snapshot, entries), file);
       return content.summary();
     }
   }
@@ -64,12 +80,59 @@ public final class DirectoryExport implements Closeable {
     offline.close();
   }
 
+  private static UUID getClusterId(DirectorySummary summary, ExportOptions options) {
+    return summary.clusterId().equals(RaftNode.NO_CLUSTER_ID)
+        ? options.assumedClusterId()
+        : summary.clusterId();
+  }
+
+  private static void requireSameCluster(
+      DirectorySummary newest, DirectorySummary other, ExportOptions options) {
+    List<UUID> clusterIds = List.of(getClusterId(other, options), getClusterId(newest, options));
+    if (!clusterIds.get(0).equals(clusterIds.get(1))) {
+      throw new IllegalArgumentException(
+          other.directory()
+              + " and "
+              + newest.directory()
+              + (clusterIds.contains(RaftNode.NO_CLUSTER_ID)
+                  ? " may belong to different clusters, since only one has a cluster id; if they do not, pass it as assumedClusterId"
+                  : " belong to different clusters; name the directories of one"));
+    }
+  }
+
+  /** {@code otherTerm} is that of the hard state, which no lost entry of {@code other} exceeds. */
+  private static void reportDoubts(
+      Content newest, DirectorySummary other, long otherTerm, ExportOptions options) {
+    DirectorySummary exported = newest.summary();
+    long syncedIndex = other.lastIndex() + other.missingEntryCount();
+    boolean superseded =
+        syncedIndex <= exported.commitIndex()
+            || otherTerm < exported.lastTerm()
+            || (otherTerm == exported.lastTerm() && syncedIndex <= exported.lastIndex());
+    if (other.missingEntryCount() > 0 && !superseded) {
+      options
+          .lossHandler()
+          .accept(
+              other.directory()
+                  + " lacks its last "
+                  + other.missingEntryCount()
+                  + " synced entries, and no other directory replaces them: its log is damaged, or was copied while the node ran");
+    }
+    if (!newest.history().isTermKnown(other.commitIndex())) {
+      options
+          .warningHandler()
+          .accept(
+              "cannot verify that "
+                  + exported.directory()
+                  + " continues the history of "
+                  + other.directory()
+                  + ": its snapshot does not record the term of entry "
+                  + other.commitIndex());
+    }
+  }
+
   private static void requireSameHistory(Content newest, DirectorySummary other) {
     String names = other.directory() + " and " + newest.summary().directory();
-    if (!other.clusterId().equals(newest.summary().clusterId())) {
-      throw new IllegalArgumentException(
-          names + " belong to different clusters; name the directories of one");
-    }
     if (!newest.history().containsEntry(other.commitIndex(), other.commitTerm())) {
       throw new IllegalArgumentException(
           names
@@ -96,8 +159,11 @@ public final class DirectoryExport implements Closeable {
         Math.max(
             Math.min(state.commitIndex(), lastIndex),
             snapshot == null ? 0 : snapshot.getMetadata().index());
+    // After an interrupted install, a complete log can go beyond the snapshot that replaces it.
+    long syncedIndex = storage.getLog().getIntactAcknowledgedIndex();
     long acknowledgedIndex =
-        Math.max(state.commitIndex(), storage.getLog().getIntactAcknowledgedIndex());
+        Math.max(
+            state.commitIndex(), syncedIndex > storage.getLog().getLastIndex() ? syncedIndex : 0);
     return new Content(
         new DirectorySummary(
             directory,
@@ -107,6 +173,7 @@ public final class DirectoryExport implements Closeable {
             commitIndex,
             history.getTerm(commitIndex),
             Math.max(0, acknowledgedIndex - lastIndex)),
+        state.term(),
         history);
   }
 }

@@ -26,6 +26,13 @@ public record StoredHistory(
     return index <= getLastIndex() && getTerm(index) == term;
   }
 
+  /** Returns whether {@link #containsEntry} is exact for {@code index}. */
+  boolean isTermKnown(long index) {
+    return index == 0
+        || index >= baseIndex
+        || index >= Objects.requireNonNull(snapshot).getMetadata().termStarts().get(0).index();
+  }
+
   long getTerm(long index) {
     return index == baseIndex ? baseTerm : entries.get((int) (index - baseIndex - 1)).term();
   }
