@@ -2,11 +2,11 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `SecondCrashBelowLogIT`
+- Test: `CrashKeyTest`
 
 ## Symptom
 
-A library that acknowledges before its sync after a restart passed a complete sweep. The second crashes were skipped because their disk repeated.
+A library that acknowledges before its sync after a restart passed a complete sweep. The second crashes were skipped because their disk repeated. The sweep by recovered state finds that library through other crashes, but had the same key.
 
 ## Cause
 

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [a score on upstream bugs](../second-upstream-score.md)
-- Test: `MajorityAfterChangeIT` is expected to fail for RATIS-2274. `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release
+- Test: `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release
 
 ## Symptom
 
@@ -26,5 +26,5 @@ The situations are generated. Each race was run as the only activity for 150 CPU
 |---|---|
 | RATIS-2044 | Detected. 12 runs on 3.0.1, without storage faults, left a read unanswered. With the fix none does, and 9 pass. A default campaign has this activity in few runs, and was not measured |
 | RATIS-2906 | Not run again. On 3.3.1 it shares its symptom with R19; R11 is its first half |
-| RATIS-2274 | Not detected. Below claim level `LOG`, `MajorityCheck` requires a quorum of every voter set that was ever requested. A majority that needs the new voter is never one, so the check is skipped. It would have to forget the sets that an acknowledged change has replaced |
+| RATIS-2274 | Not detected, because [the majority check was skipped](majority-with-new-voter-is-unchecked-below-log-level.md) if it needed the new voter. That check now runs; the bug was not scored again |
 | jgroups-raft #280 | Not credited. The fix changes the thread schedule, so a replay that differs proves nothing |

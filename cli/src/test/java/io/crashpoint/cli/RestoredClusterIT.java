@@ -23,6 +23,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A tool is a process of its own, and a restored cluster owes what its restore wrote. */
 class RestoredClusterIT {
+  private static final String INTERRUPTED_BACKUP =
+      "steps: [{write: 5}, back_up, {interrupt_tool: {kind: process-kill, at_call: 3}}, back_up]";
+
   @TempDir Path directory;
 
   @Test
@@ -64,6 +67,45 @@ class RestoredClusterIT {
           Rule.SAVED_ENTRY_LOST,
           "without the write");
     }
+  }
+
+  @Test
+  void reportsDeletedBackupAlthoughTheRestoreReturns() {
+    Path mutant =
+        Launcher.buildMutant(
+            "check-examples/backup-deletes-previous-first",
+            "check-examples/missing-backup-restores-empty-cluster");
+
+    assertViolation(
+        runScript(INTERRUPTED_BACKUP, mutant), Rule.BACKUP_LOST, "destroyed the previous one");
+  }
+
+  @Test
+  void reportsEmptiedBackupAlthoughTheRestoreReturns() {
+    Path mutant = Launcher.buildMutant("check-examples/empty-backup-restores-empty-cluster");
+
+    assertViolation(
+        runScript(INTERRUPTED_BACKUP, mutant), Rule.BACKUP_LOST, "destroyed the previous one");
+  }
+
+  @Test
+  void acceptsCompleteNewBackupOfAnInterruptedTool() {
+    for (int call = 1; call <= 6; call++) {
+      assertPass(
+          runScript(
+              "steps: [{write: 5}, back_up, {write: 5}, {interrupt_tool: {kind: process-kill, at_call: %s, optional: true}}, back_up]"
+                  .formatted(call)));
+    }
+  }
+
+  @Test
+  void reportsExportThatCreatesAFile() {
+    assertViolation(
+        runScript(
+            "steps: [{write: 5}, export]",
+            Launcher.buildMutant("check-examples/export-creates-marker-file")),
+        Rule.BACKUP_TOOL_FAILED,
+        "by a create");
   }
 
   @Test

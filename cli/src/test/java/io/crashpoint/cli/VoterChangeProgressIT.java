@@ -23,6 +23,24 @@ class VoterChangeProgressIT {
   }
 
   @Test
+  void handledIoErrorDoesNotExemptAPromotionBeforeCatchUp() {
+    String script =
+        """
+        cluster: {voters: 3, spares: 1},
+        steps: [{elect: A}, {write: 4}, {snapshot: A}, {write: 4}, {snapshot: A}, {wait: 3s}, {write: 4},
+          {isolate: D}, {change_voters: {to: [A, B, C, D], until: requested}}, {wait: 1s}],
+        addressed_faults: [{node: A, phase: leader, role: snapshot/N.snapshot, call: delete, kind: eio}]
+        """;
+    Path mutant =
+        Launcher.buildMutant(
+            "check-examples/exception-long-after-handled-error",
+            "public-reports/raft-5/voter-promoted-before-catch-up");
+
+    assertThat(ScriptRuns.runScript(script, mutant).failureSite())
+        .isEqualTo("the leader made a node a voter before it had caught up");
+  }
+
+  @Test
   void acceptsPromotionAtTheCommitIndexOfTheRequest() {
     String script =
         """

@@ -73,7 +73,9 @@ public enum Rule {
       "A workload's results equal those of a replay of the committed commands, and an exactly-once command takes effect once."),
   WORKLOAD_INVARIANT(
       Severity.INCONSISTENCY, "A workload's state and clients pass their own checks."),
-  TWO_LEADERS(Severity.UNSAFE_PROTOCOL, "A term has at most one leader."),
+  TWO_LEADERS(
+      Severity.UNSAFE_PROTOCOL,
+      "A term has at most one leader, which does not resume it after a restart."),
   LEADER_WITHOUT_QUORUM(
       Severity.UNSAFE_PROTOCOL,
       "A node leads only with the votes of a majority of every voter set in force."),
@@ -83,7 +85,7 @@ public enum Rule {
       "A node's term and vote are durable before it grants the vote or acts on it."),
   WRONG_RECOVERED_VOTE(
       Severity.UNSAFE_PROTOCOL,
-      "A restarted node keeps its durable term and vote, and holds no vote that it never cast."),
+      "A restarted node keeps its durable term and vote, and holds no vote that it never cast. Its term is at least that of its last entry."),
   VOTE_FOR_STALE_LOG(
       Severity.UNSAFE_PROTOCOL,
       "A node votes only for a candidate whose log is at least as up to date as its own."),

@@ -10,6 +10,7 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.Message.Kind;
 import io.crashpoint.trace.codec.TraceRecord;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -183,6 +184,16 @@ class UnorderedValidatorTest {
     assertThat(result.undecidedReasons())
         .containsExactly(
             "peers received 3 messages from B, but the trace holds only 2 of its events");
+  }
+
+  @Test
+  void acceptsReceiptsFromANodeWhoseRecorderHasStopped() {
+    Script script = Scenarios.createSavedWrite();
+    List<TraceRecord> records = new ArrayList<>(script.records);
+    records.removeIf(record -> record.node() == B && record.sequence() > 0);
+    records.add(new TraceRecord(B, 1, 1, TraceRecord.NO_STEP, new Event.RecordingStopped()));
+
+    assertThat(script.validateByNode(records).verdict()).isEqualTo(Verdict.PARTIAL_PASS);
   }
 
   @Test

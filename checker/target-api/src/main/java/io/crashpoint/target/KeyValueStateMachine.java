@@ -1,6 +1,7 @@
 package io.crashpoint.target;
 
 import io.crashpoint.target.internal.AttachedState;
+import io.crashpoint.target.internal.SharedValues;
 import io.crashpoint.target.internal.SnapshotContent;
 import io.crashpoint.target.internal.SnapshotPayload;
 import io.crashpoint.trace.Digests;
@@ -14,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class KeyValueStateMachine {
 
   private Map<String, byte[]> values = new LinkedHashMap<>();
   private StateDigest digest = StateDigest.EMPTY;
+  private UnaryOperator<byte[]> valueInterner = UnaryOperator.identity();
 
   /** Creates an empty state machine whose snapshots are padded to {@code snapshotBytes}. */
   public KeyValueStateMachine(long snapshotBytes, Consumer<Event> recorder) {
@@ -58,6 +61,11 @@ public final class KeyValueStateMachine {
     this.workload = workload;
     this.snapshotBytes = snapshotBytes;
     this.recorder = recorder;
+  }
+
+  /** Stores each later value as the equal array that {@code sharedValues} has. For the harness. */
+  public synchronized void setSharedValues(SharedValues sharedValues) {
+    valueInterner = sharedValues::internValue;
   }
 
   /**
@@ -97,12 +105,12 @@ public final class KeyValueStateMachine {
     if (command.operation() == Command.Operation.DELETE) {
       values.remove(command.key());
     } else {
-      values.put(command.key(), command.value());
+      values.put(command.key(), valueInterner.apply(command.value()));
     }
     return true;
   }
 
-  /** Returns the value of {@code key}, or null if it is absent. */
+  /** Returns the value of {@code key}, which must not be modified, or null if it is absent. */
   public synchronized byte @Nullable [] getValue(String key) {
     callListener.accept(StateMachineCall.QUERY);
     return values.get(key);
@@ -227,6 +235,7 @@ public final class KeyValueStateMachine {
     synchronized (this) {
       recorder.accept(new Event.SnapshotRestored(content.digest(), byteCount));
       values = content.values();
+      values.replaceAll((key, value) -> valueInterner.apply(value));
       digest = content.digest();
       digestsByIndex.clear();
     }

@@ -114,6 +114,9 @@ public sealed interface Event {
   /** Fact: a timer of the library fired. */
   record TimerFired() implements Event {}
 
+  /** Fact: the recorder stops here, at its limit, while the node runs on. */
+  record RecordingStopped() implements Event {}
+
   /** Fact: a message left the node. {@code messageId} is unique in the trace. */
   record MessageSent(long messageId, int receiver, Message message) implements Event {}
 

@@ -84,6 +84,8 @@ public final class TraceDigest implements EventSink {
       return mix(42, hashConfiguration(change.configuration()));
     } else if (event instanceof Event.SnapshotAcknowledged acknowledged) {
       return mix(43, acknowledged.index());
+    } else if (event instanceof Event.RecordingStopped) {
+      return 91;
     } else if (event instanceof Event.DiskPositionRead position) {
       return mix(mix(90, position.storedIncarnation()), position.storedSequence());
     } else if (event instanceof Event.OperationStarted request) {

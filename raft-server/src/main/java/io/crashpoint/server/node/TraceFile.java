@@ -66,6 +66,10 @@ final class TraceFile {
       remainingBytes -= byteCount;
       droppedCount += byteCount == 0 ? 1 : 0;
     }
+    if (remainingBytes <= 0) {
+      long nextSequence = events.get(events.size() - 1).sequence() + 1;
+      writer.accept(nodeId, incarnation, nextSequence, new Event.RecordingStopped());
+    }
     writer.syncEvents();
     return droppedCount;
   }

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,18 @@ class TraceFileTest {
     file.saveEvents(nodeDirectory, 1, events);
     assertThatThrownBy(() -> file.saveEvents(nodeDirectory, 1, events))
         .hasMessageContaining("trace_limit_bytes");
+  }
+
+  @Test
+  void recordsThatItStopsAtItsLimit() throws IOException {
+    List<NumberedEvent> batch =
+        LongStream.range(0, 100).mapToObj(sequence -> new NumberedEvent(sequence, EVENT)).toList();
+    openFile(1000).saveEvents(nodeDirectory, 1, batch);
+
+    List<Event> events = new ArrayList<>();
+    new TraceDirectoryReader(traceDirectory)
+        .readByNode((node, incarnation, sequence, event) -> events.add(event));
+    assertThat(events).hasSize(101).endsWith(new Event.RecordingStopped());
   }
 
   @Test

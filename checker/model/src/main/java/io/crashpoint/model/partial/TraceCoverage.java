@@ -47,7 +47,9 @@ public final class TraceCoverage {
     if (counters.eventCount == 0 && (receiptCount > 0 || !recorded.complete)) {
       nodeShortfalls.add(
           "no file holds an event of " + name + ", which is a member or sent a message");
-    } else if (!recorded.complete && receiptCount > counters.eventCount) {
+    } else if (!recorded.complete
+        && !counters.recordingStopped
+        && receiptCount > counters.eventCount) {
       nodeShortfalls.add(
           "peers received "
               + receiptCount

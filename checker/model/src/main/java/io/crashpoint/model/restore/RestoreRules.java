@@ -141,21 +141,37 @@ public final class RestoreRules {
     if (action instanceof Event.BackupStarted started) {
       exporting = started.exported();
       requiredIndex = exporting ? getLastIndex(listSavedStates()) : model.revealedIndex;
-    } else if (action instanceof Event.BackupSaved && origin != null && restoredState == null) {
-      // No voter has recovered yet, so the directories hold only what the restore wrote.
-      savedBackup = origin;
     } else if (action instanceof Event.BackupSaved) {
-      List<StateDigest> states = new ArrayList<>(listSavedStates());
-      if (exporting && outcomes == null) {
-        addStates(states, model.history.listUnsavedEntries());
-      }
-      if (restoredState != null) {
-        // No node need have applied the restored commands, or revealed them to a client.
-        states.add(restoredState);
-        requiredIndex = Math.max(requiredIndex, restoredState.lastCommandIndex());
-      }
-      savedBackup = BackupBounds.create(states, requiredIndex, exporting && outcomes != null);
+      savedBackup = createBounds();
     }
+  }
+
+  /** Returns whether the saved backup, or the one that has started, may hold {@code state}. */
+  public boolean isPermittedInBackup(RecoveredState state) {
+    List<Long> digests = listStates(state).stream().map(StateDigest::digest).toList();
+    return state.state().intact()
+        && ((savedBackup != null && savedBackup.permitsDigests(digests))
+            || createBounds().permitsDigests(digests));
+  }
+
+  /** Returns the bounds of the backup that has started, if it ends now. */
+  private BackupBounds createBounds() {
+    if (origin != null && restoredState == null) {
+      // No voter has recovered yet, so the directories hold only what the restore wrote.
+      return origin;
+    }
+    List<StateDigest> states = new ArrayList<>(listSavedStates());
+    if (exporting && outcomes == null) {
+      addStates(states, model.history.listUnsavedEntries());
+    }
+    long restoredIndex = 0;
+    if (restoredState != null) {
+      // No node need have applied the restored commands, or revealed them to a client.
+      states.add(restoredState);
+      restoredIndex = restoredState.lastCommandIndex();
+    }
+    return BackupBounds.create(
+        states, Math.max(requiredIndex, restoredIndex), exporting && outcomes != null);
   }
 
   private List<StateDigest> listSavedStates() {

@@ -135,6 +135,7 @@ public final class TraceValidator implements EventSink {
     }
     state.sequence = sequence;
     state.counters.eventCount++;
+    state.counters.recordingStopped |= event instanceof Event.RecordingStopped;
 
     if (event instanceof Event.Crashed crash && crash.powerLoss()) {
       clientHistory.recordPowerLoss();
@@ -369,6 +370,11 @@ public final class TraceValidator implements EventSink {
   public boolean isWrongOnlyAfter(
       long savedIndex, RecoveryObligation obligation, RecoveredState state) {
     return outcomes != null && outcomes.isCorrectAt(savedIndex, obligation, state);
+  }
+
+  /** Returns whether the saved backup, or the one that has started, may hold {@code state}. */
+  public boolean isPermittedInBackup(RecoveredState state) {
+    return restoreRules.isPermittedInBackup(state);
   }
 
   /** Returns the violation of a recovery from {@code obligation} that ended in {@code failure}. */

@@ -139,13 +139,8 @@ final class ClientRequests {
     boolean succeeded = result == Event.OperationResult.SUCCEEDED;
     boolean read = request.kind() == OperationKind.READ;
     boolean shared = !request.key().startsWith("once");
-    if (succeeded && !read) {
-      writtenKeys.add(request.key());
-      if (acknowledgedKeys.add(request.key()) && !shared) {
-        deletableKeys.add(request.key());
-      }
-    } else if (succeeded && foundValue == null && !acknowledgedKeys.contains(request.key())) {
-      writtenKeys.remove(request.key());
+    if (succeeded && !read && !shared && acknowledgedKeys.add(request.key())) {
+      deletableKeys.add(request.key());
     }
     if ((succeeded || result == Event.OperationResult.MISMATCH) && shared) {
       lastValues.put(request.key(), succeeded && !read ? request.value() : foundValue);
@@ -157,7 +152,9 @@ final class ClientRequests {
     unsupportedMethods.add(name);
   }
 
-  /** Returns the keys with an acknowledged write, or with another that no read has missed. */
+  /**
+   * Returns the keys of all writes. One node may hold a value that a read through another missed.
+   */
   List<String> listWrittenKeys() {
     return List.copyOf(writtenKeys);
   }

@@ -26,6 +26,7 @@ public record ClusterRestore(
       node.getDisk().markRestored();
       if (!NodeSet.contains(survivors, node.getId())) {
         earlierNode.getExits().retireNode();
+        earlierNode.releaseResources();
       }
     }
     imagesByVoter.forEach((id, image) -> cluster.getNode(id).getDisk().setFormattedImage(image));

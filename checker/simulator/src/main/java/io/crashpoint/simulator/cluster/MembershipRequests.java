@@ -18,6 +18,17 @@ import org.jspecify.annotations.Nullable;
  * take a node's role away, nothing more is required of that node.
  */
 public final class MembershipRequests {
+  /** The voter sets that include {@code permanent}, and no node outside {@code possible}. */
+  private record VoterRange(long permanent, long possible) {
+    VoterRange addVoters(long voters) {
+      return new VoterRange(permanent & voters, possible | voters);
+    }
+
+    boolean containsVoters(long voters) {
+      return equals(addVoters(voters));
+    }
+  }
+
   private final RunContext context;
   private final ConsensusGroup group;
   private final boolean enforced;
@@ -31,11 +42,16 @@ public final class MembershipRequests {
   /** Those of them that a saved configuration has had as learners. */
   private long requiredLearners;
 
-  /** The intersection of the initial and all requested voters. */
-  private long permanentVoters;
+  /** The sets that the voters may be or become. */
+  private VoterRange outcomes;
 
-  /** Their union. */
-  private long possibleVoters;
+  /**
+   * Those before the first of the latest requests, which all asked for {@link #requestedVoters}.
+   */
+  private VoterRange earlierOutcomes;
+
+  private long requestedVoters;
+  private long configurationIndex;
 
   private long savedVoters;
 
@@ -50,8 +66,9 @@ public final class MembershipRequests {
     enforced = context.target().getTarget().getCapabilities().contains(Capability.KEEPS_MEMBERS);
     savedVoters = context.scenario().settings().getInitialVoters();
     requiredVoters = savedVoters;
-    permanentVoters = savedVoters;
-    possibleVoters = savedVoters;
+    outcomes = new VoterRange(savedVoters, savedVoters);
+    earlierOutcomes = outcomes;
+    group.getTrace().addObserver(this::forgetReplacedVoters);
     unaffectedSpares = ~savedVoters;
     if (enforced) {
       group.getTrace().addObserver(this::observeEvent);
@@ -86,17 +103,37 @@ public final class MembershipRequests {
     voterRequestListener.accept(leader, voters);
     requiredVoters &= voters;
     unaffectedSpares &= ~voters;
-    permanentVoters &= voters;
-    possibleVoters |= voters;
+    if (voters != requestedVoters) {
+      requestedVoters = voters;
+      earlierOutcomes = outcomes;
+    }
+    outcomes = outcomes.addVoters(voters);
     group.submitCall(leader, library -> library.changeVoters(voters));
   }
 
   /**
-   * Returns whether {@code nodes} are a majority of every voter set that the requests so far can
-   * have caused, in any order and through any intermediate sets.
+   * Returns whether {@code nodes} are a majority of every voter set that the requests since the
+   * last completed change can have caused, in any order and through any intermediate sets.
    */
   public boolean isQuorumOfAnyOutcome(long nodes) {
-    return Long.bitCount(permanentVoters & nodes) > Long.bitCount(possibleVoters & ~nodes);
+    return Long.bitCount(outcomes.permanent() & nodes)
+        > Long.bitCount(outcomes.possible() & ~nodes);
+  }
+
+  /**
+   * A saved configuration that no earlier request can have caused shows that the latest request has
+   * replaced them all. The newest log of any quorum of its voters holds it.
+   */
+  private void forgetReplacedVoters(int node, Event event) {
+    if (event instanceof Event.ConfigurationApplied applied
+        && applied.index() > configurationIndex) {
+      configurationIndex = applied.index();
+      if (group.areVotersSaved(requestedVoters)
+          && !earlierOutcomes.containsVoters(requestedVoters)) {
+        outcomes = new VoterRange(requestedVoters, requestedVoters);
+        earlierOutcomes = outcomes;
+      }
+    }
   }
 
   /**

@@ -6,10 +6,8 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.JvmSettings;
-import io.crashpoint.simulator.fault.FileRoles;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.run.NodeTime;
@@ -95,30 +93,15 @@ public final class SaltedRecoveryCheck {
   }
 
   private IsolatedNode.Recovery probeRecovery(Supplier<LoadedTarget> source) {
-    Sandbox sandbox = context.sandbox();
-    Object runState = sandbox.saveRunState();
-    Thread thread = Thread.currentThread();
-    ClassLoader previousLoader = thread.getContextClassLoader();
-    try {
-      // Only the first use of a copy loads it, which must not change this run's counters.
-      sandbox.resetRun();
-      LoadedTarget target = source.get();
-      thread.setContextClassLoader(target.getClassLoader());
-      return IsolatedNode.probeRecovery(
-          target,
-          node.getDeployment().getSetup().scenario(),
-          node.getId(),
-          image,
-          new FileRoles(target.getTarget()),
-          new NodeTime(
-              node.getIncarnationNumber() + 1,
-              context.queue().getNowMicros(),
-              node.getWallClockOffsetMillis()),
-          /* capturePoints= */ false);
-    } finally {
-      thread.setContextClassLoader(previousLoader);
-      sandbox.resetRun();
-      sandbox.restoreRunState(runState);
-    }
+    return IsolatedNode.probeDuringRun(
+        context,
+        source,
+        node.getDeployment().getSetup().scenario(),
+        node.getId(),
+        image,
+        new NodeTime(
+            node.getIncarnationNumber() + 1,
+            context.queue().getNowMicros(),
+            node.getWallClockOffsetMillis()));
   }
 }

@@ -97,7 +97,7 @@ public final class PromotionCheck {
                 .formatted(
                     PROBLEM, NodeSet.formatNode(voter), highestIndexes[voter], requiredIndex);
         group.activateGroup();
-        DeferredStall.reportStall(context, leader, new FailureCause(reason, PROBLEM));
+        DeferredStall.reportWrongAction(context, leader, new FailureCause(reason, PROBLEM));
       }
     }
   }

@@ -13,27 +13,39 @@ import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
 import io.crashpoint.simulator.node.FailureCause;
+import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.node.Replica;
+import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.optional.BackupTools.Feature;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import io.crashpoint.trace.RecoveredState;
 import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the steps that save a backup. Each method returns why its step is incomplete, or null. */
 final class BackupSteps {
+  private static final Pattern LOCK_FILE_PATH = Pattern.compile("(?i).*\\block");
   private static final String DAMAGED = "a node may hold damaged data";
 
   private static final Set<CallKind> CHANGING_CALLS =
-      Set.of(CallKind.WRITE, CallKind.TRUNCATE, CallKind.RENAME, CallKind.DELETE);
+      Set.of(
+          CallKind.CREATE,
+          CallKind.CREATE_DIRECTORY,
+          CallKind.LINK,
+          CallKind.WRITE,
+          CallKind.TRUNCATE,
+          CallKind.RENAME,
+          CallKind.DELETE);
 
   private final RunContext context;
   private final ConsensusGroup group;
@@ -168,12 +180,17 @@ final class BackupSteps {
     return new SimulatedDisk(
             image,
             call -> {
-              if (CHANGING_CALLS.contains(call.kind())) {
+              if (CHANGING_CALLS.contains(call.kind()) && !isLockFileCreation(call)) {
                 changes.add(call);
               }
               return null;
             })
         .getRoot();
+  }
+
+  /** A tool may lock a directory whose lock file a power loss has taken. */
+  private static boolean isLockFileCreation(StorageCall call) {
+    return call.kind() == CallKind.CREATE && LOCK_FILE_PATH.matcher(call.path()).matches();
   }
 
   private ToolProcess.Result replaceFile(ToolProcess.Call call) {
@@ -198,15 +215,34 @@ final class BackupSteps {
     }
   }
 
+  /**
+   * Returns whether a voter recovers from {@code file} what the saved or the new backup may hold.
+   */
   private boolean isRestorable(BackupFile file, int voter, long voters) {
-    return ToolProcess.runTool(
+    if (!file.isPresent()) {
+      return false;
+    }
+    ToolProcess.Result result =
+        ToolProcess.runTool(
             context,
             operator,
             group.getCluster().getNode(voter),
             DiskImage.EMPTY,
             null,
-            tools.createRestoreCall(voter, voters, file.openPath()))
-        .returned();
+            tools.createRestoreCall(voter, voters, file.openPath()));
+    if (!result.returned()) {
+      return false;
+    }
+    RecoveredState state =
+        IsolatedNode.probeDuringRun(
+                context,
+                context::target,
+                tools.createRestoredScenario(voters),
+                voter,
+                result.image(),
+                new NodeTime(1, context.queue().getNowMicros(), 0))
+            .state();
+    return state != null && group.getValidator().isPermittedInBackup(state);
   }
 
   private @Nullable String finishBackup(String toolName, ToolProcess.Result result) {

@@ -2,7 +2,6 @@ package io.crashpoint.simulator.restore;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.scenario.setting.Nodes;
-import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
@@ -113,12 +112,9 @@ public final class RestoreSteps {
     operator.disarmFaults(cluster.getFaultInjector());
     operator.earlier = new Operator.EarlierCluster(cluster, oldImages);
     tools.recordAction(new Event.ClusterRestored(new Configuration(voters, 0, 0)));
-    Settings settings = context.scenario().settings();
-    Settings restored =
-        settings.withRestore(new Settings.Restore(settings.getClusterNumber() + 1, voters));
     restore =
         new ClusterRestore(
-            context.withDeployment(context.target(), context.scenario().withSettings(restored)),
+            context.withDeployment(context.target(), tools.createRestoredScenario(voters)),
             images,
             group.resolveNodes(step.survivors()),
             canConnectClusters());

@@ -3,6 +3,8 @@ package io.crashpoint.simulator.restore;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.scenario.setting.Nodes;
+import io.crashpoint.scenario.setting.Settings;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.cluster.ConsensusGroup;
@@ -84,6 +86,15 @@ final class ToolRunner {
     InjectedFault powerLoss = ToolProcess.createPowerLoss(context, node, image);
     group.getCluster().reportToolFault(powerLoss);
     return powerLoss;
+  }
+
+  /** Returns the scenario as the next restored cluster sees it. */
+  Scenario createRestoredScenario(long voters) {
+    Settings settings = context.scenario().settings();
+    return context
+        .scenario()
+        .withSettings(
+            settings.withRestore(new Settings.Restore(settings.getClusterNumber() + 1, voters)));
   }
 
   /** Returns the call that restores {@code node} from {@code file}. */

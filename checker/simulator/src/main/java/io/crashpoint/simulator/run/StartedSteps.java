@@ -2,6 +2,7 @@ package io.crashpoint.simulator.run;
 
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
+import io.crashpoint.target.internal.SharedValues;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
@@ -15,9 +16,11 @@ public final class StartedSteps {
   private final Scenario scenario;
   private final StepKeys keys = new StepKeys();
   private final List<LongConsumer> keyListeners = new ArrayList<>();
+  private final SharedValues sharedValues = new SharedValues();
   private int stepCount;
   private long callCount;
   private long workloadBytes;
+  private long largeValueBytes;
   private int groupCount = 1;
   private long salt;
 
@@ -87,6 +90,19 @@ public final class StartedSteps {
   /** Records the size of a snapshot of the workload's state, which no setting bounds. */
   public void recordWorkloadBytes(long byteCount) {
     workloadBytes = Math.max(workloadBytes, byteCount);
+  }
+
+  /** Counts a generated value against the budget that all groups and clusters of the run share. */
+  public void addLargeValueBytes(long byteCount) {
+    largeValueBytes += byteCount;
+  }
+
+  public long getLargeValueBytes() {
+    return largeValueBytes;
+  }
+
+  public SharedValues getSharedValues() {
+    return sharedValues;
   }
 
   public void recordGroupCount(int count) {

@@ -4,6 +4,7 @@ import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.scenario.step.RandomStream;
 import io.crashpoint.simulator.run.RunContext;
+import io.crashpoint.simulator.run.StartedSteps;
 import io.crashpoint.trace.Event;
 import java.util.stream.LongStream;
 
@@ -31,10 +32,11 @@ final class CommandSizes {
   private long overheadBytes = MAX_OVERHEAD_BYTES;
   private int commandCount;
   private final boolean scripted;
-  private long remainingBytes = Settings.VALUE_BUDGET_BYTES;
+  private final StartedSteps startedSteps;
 
   CommandSizes(RunContext context, RandomStream random) {
     this.random = random;
+    startedSteps = context.startedSteps();
     scripted = context.scenario().script().stepCount() > 0;
     maxValueBytes = context.getSetting(TrafficSettings.VALUE_BYTES);
     boundaryPercent = context.getSetting(TrafficSettings.BOUNDARY_PERCENT);
@@ -87,10 +89,11 @@ final class CommandSizes {
    */
   private long chargeBudget(long valueBytes) {
     long halfBytes = Settings.VALUE_BUDGET_BYTES / 2;
+    long remainingBytes = Settings.VALUE_BUDGET_BYTES - startedSteps.getLargeValueBytes();
     if (remainingBytes < halfBytes && random.nextLong(halfBytes) >= remainingBytes) {
       return random.drawBetween(1, Settings.SMALL_VALUE_BYTES);
     }
-    remainingBytes -= valueBytes;
+    startedSteps.addLargeValueBytes(valueBytes);
     return valueBytes;
   }
 

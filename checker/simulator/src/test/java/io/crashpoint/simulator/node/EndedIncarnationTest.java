@@ -3,6 +3,7 @@ package io.crashpoint.simulator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.target.KeyValueStateMachine;
 import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -31,5 +32,18 @@ class EndedIncarnationTest {
 
     // Short timeouts of the clients may still refer to the latest ones.
     assertThat(reachableCount.get()).isBetween(0L, 2L);
+  }
+
+  @Test
+  void incarnationsShareEqualLargeValues() {
+    List<KeyValueStateMachine> stateMachines = new ArrayList<>();
+
+    FakeRuns.runScript(
+        "steps: [{write_sized: 100KB}, {crash: A}, {write: 1}]",
+        environment -> stateMachines.add(environment.getStateMachine()));
+
+    assertThat(stateMachines.get(1).getValue("sized"))
+        .isNotNull()
+        .isSameAs(stateMachines.get(0).getValue("sized"));
   }
 }

@@ -42,6 +42,21 @@ class WorkBudgetTest {
   }
 
   @Test
+  void heartbeatsDoNotReachTheEventLimit() {
+    Event heartbeat =
+        new Event.MessageSent(1, 1, new Message(Message.Kind.HEARTBEAT, 1, 0, 0, false));
+
+    chargeEvents(
+        6_000_000,
+        0,
+        index -> index % 100 == 0 ? new Event.WriteAcknowledged(index, 1, index) : heartbeat);
+    assertThat(budget.isEventLimitReached()).isFalse();
+
+    chargeEvents(6_000_000, 0, index -> new Event.WriteAcknowledged(index, 1, index));
+    assertThat(budget.isEventLimitReached()).isTrue();
+  }
+
+  @Test
   void livelockIsConfirmedOnlyByExtensionsWithoutProgress() {
     for (long snapshotIndex : new long[] {7, 8}) {
       for (int count = 0; count < WorkBudget.MAX_EXTENSION_COUNT; count++) {

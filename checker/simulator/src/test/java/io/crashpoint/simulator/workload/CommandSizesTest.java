@@ -51,4 +51,19 @@ class CommandSizesTest {
 
     assertThat(byteCount / 1_000_000).isBetween(minMegabytes, maxMegabytes);
   }
+
+  @Test
+  void groupsAndRestoredClustersShareOneBudget() {
+    RunContext context =
+        FakeRuns.createContext(
+            "traffic: {value_bytes: 1MB}\nscenario_seed: 1\nsteps: [settle]\nscripted_steps: 0");
+    long byteCount = 0;
+
+    for (int group = 0; group < 4; group++) {
+      CommandSizes sizes = new CommandSizes(context, context.createRandom("test", group));
+      byteCount += IntStream.range(0, 500).mapToLong(index -> sizes.drawValueBytes(0, 30)).sum();
+    }
+
+    assertThat(byteCount / 1_000_000).isBetween(45L, 56L);
+  }
 }

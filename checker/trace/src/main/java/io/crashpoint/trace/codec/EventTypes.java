@@ -21,7 +21,8 @@ final class EventTypes {
           Event.BackupSaved.class,
           Event.ClusterRestored.class,
           Event.ForeignMessageReceived.class,
-          Event.DiskPositionRead.class);
+          Event.DiskPositionRead.class,
+          Event.RecordingStopped.class);
 
   /** In the order of their numbers in the binary encoding: by name, then {@link #ADDED_CLASSES}. */
   static final List<Class<?>> CLASSES =

@@ -143,6 +143,7 @@ final class JsonLineCodec implements LineCodec {
         .putArray("enum")
         .add(TraceManifest.VERSION)
         .add(2)
+        .add(3)
         .add(TraceManifest.LATEST_VERSION);
     schema.putObject("$defs").set("manifest", manifest);
     return schema;

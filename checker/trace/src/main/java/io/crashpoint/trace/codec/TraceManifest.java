@@ -27,7 +27,7 @@ public record TraceManifest(
   public static final String FILE_NAME = "manifest.json";
   static final int VERSION = 1;
 
-  static final int LATEST_VERSION = 3;
+  static final int LATEST_VERSION = 4;
 
   static final RecordType TYPE = new RecordType(TraceManifest.class);
 
@@ -35,7 +35,9 @@ public record TraceManifest(
    * Returns the first version that has {@code event}. A trace gets it with the first such record.
    */
   static int getRequiredVersion(Event event) {
-    if (event instanceof Event.Failed failed) {
+    if (event instanceof Event.RecordingStopped) {
+      return 4;
+    } else if (event instanceof Event.Failed failed) {
       return switch (failed.kind()) {
         case DAMAGE_DETECTED -> 2;
         case REMOVED_MEMBER,

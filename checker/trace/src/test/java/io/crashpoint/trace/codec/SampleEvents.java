@@ -83,6 +83,7 @@ final class SampleEvents {
           new Event.InstallFinished(SNAPSHOT, 12),
           new Event.Failed(Event.FailureKind.THREW, "reason", true),
           new Event.DiskPositionRead(2, 40),
+          new Event.RecordingStopped(),
           new Event.OperationStarted(3, 2, Event.OperationKind.COMPARE_AND_SET, "key", "", "v3"),
           new Event.OperationEnded(3, Event.OperationResult.MISMATCH, "v1"),
           new Event.Crashed(true));

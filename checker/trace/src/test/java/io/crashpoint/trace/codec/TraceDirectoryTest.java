@@ -146,8 +146,8 @@ class TraceDirectoryTest {
         "A.ndjson|\"sequence\":4,|\"sequence\":4,\"host\":1,|A.ndjson:5: unknown key 'host'",
         "A.ndjson|\"first_removed_index\":14|\"first_removed_index\":-1|A.ndjson:23: first_removed_index: expected an integer from 0",
         "A.ndjson|\"receiver\":\"C\"|\"receiver\":\"C1\"|A.ndjson:6: receiver: node name 'C1'",
-        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:38: power_loss: expected one of",
-        "manifest.json|\"version\" : 3|\"version\" : 4|manifest.json:2: unknown trace version 4",
+        "A.ndjson|\"power_loss\":true|\"power_loss\":1|A.ndjson:39: power_loss: expected one of",
+        "manifest.json|\"version\" : 4|\"version\" : 5|manifest.json:2: unknown trace version 5",
         "manifest.json|\"profile\" :|\"profile\"|manifest.json:3: Unexpected character"
       })
   void namesTheFileAndLineOfDamage(
