@@ -6,10 +6,12 @@ import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Revision;
 import io.crashpoint.ledger.message.TaskKey;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Compares the ledger with the revisions that workers have received. A deposed primary also lacks
@@ -18,7 +20,7 @@ import java.util.Set;
 final class RollbackCheck {
   private RollbackCheck() {}
 
-  /** Stops each of {@code campaigns} that lacks a reported revision, and removes it. */
+  /** Stops each of {@code campaigns} that lacks a reported revision or upload, and removes it. */
   static void stopRolledBackCampaigns(
       Transaction transaction, Map<String, RunningCampaign> campaigns, List<WorkerSession> sessions)
       throws SQLException {
@@ -29,13 +31,43 @@ final class RollbackCheck {
               .filter(Objects::nonNull)
               .map(Exchange.CampaignReport::revision)
               .toList();
-      if (!hasRevisions(transaction, campaign, revisions)) {
+      if (!hasRevisions(transaction, campaign, revisions)
+          || !hasUploads(transaction, campaign.id, sessions)) {
         campaign.stopCampaign(
             CampaignState.ROLLED_BACK,
             "the ledger was restored from an older copy; the same command starts the campaign afresh");
         campaigns.remove(campaign.id);
       }
     }
+  }
+
+  /** An upload advances no revision, but the result that follows it would name a missing file. */
+  private static boolean hasUploads(
+      Transaction transaction, String campaignId, List<WorkerSession> sessions)
+      throws SQLException {
+    Set<String> missingHashes =
+        sessions.stream()
+            .flatMap(session -> session.request.completions().stream())
+            .filter(completion -> completion.lease().campaignId().equals(campaignId))
+            .flatMap(completion -> completion.uploadedHashes().stream())
+            .collect(Collectors.toCollection(HashSet::new));
+    transaction
+        .queryByKeys(
+            "hash",
+            "campaign_artifact",
+            "campaign_id = column1 AND hash = column2",
+            row -> row.getString(1),
+            missingHashes.stream().map(hash -> new Object[] {campaignId, hash}).toList())
+        .forEach(missingHashes::remove);
+    transaction
+        .queryByKeys(
+            "hash",
+            "artifact_part",
+            "hash = column1",
+            row -> row.getString(1),
+            missingHashes.stream().map(hash -> new Object[] {hash}).toList())
+        .forEach(missingHashes::remove);
+    return missingHashes.isEmpty();
   }
 
   private static boolean hasRevisions(

@@ -483,7 +483,7 @@ class LedgerTest extends LedgerFixture {
 
     MergeResult shrinking =
         createMerge(List.of(new ListedTask(new Task(1, new byte[0]), false, null)), null, null);
-    worker.completeTasks(new Completion(merge, null, shrinking, null, 20));
+    worker.completeTasks(new Completion(merge, null, shrinking, null).withCpuMillis(20));
     worker.completeTasks(createResult(worker.leaseTask(), 0).withCpuMillis(1));
     assertThat(worker.runMerge(endCampaign()))
         .extracting(MergeInput::cpuMillis, MergeInput::searchCpuMillis)

@@ -320,6 +320,22 @@ final class FleetTest {
   }
 
   @Test
+  void stopsCampaignWhoseLedgerHasLostUploadOfRunningTask() throws Exception {
+    Path marker = directory.resolve("marker");
+    startWorker(1, Duration.ofMinutes(1));
+    String id = host.submitCampaign(SyntheticCampaign.listTasks("wait " + marker));
+    while (!Files.exists(marker)) {
+      Thread.sleep(20);
+    }
+    // As in a backup from before the upload.
+    ledger
+        .database()
+        .runTransaction(transaction -> transaction.executeUpdate("DELETE FROM campaign_artifact"));
+    Files.delete(marker);
+    assertThatThrownBy(() -> readOutcomes(id)).hasMessageContaining("restored from an older copy");
+  }
+
+  @Test
   void executesNoTaskWithJarsOfAnotherBuild() throws Exception {
     startWorker(1, Duration.ofMinutes(1));
     readExecutorPid();

@@ -29,9 +29,9 @@ import java.util.stream.IntStream;
  * A campaign whose tasks do what their input says: sleep for a number of milliseconds, "exit",
  * "hang", "outlast" two seconds of its campaign's time, "allocate" or "discard" heap, "allocate
  * direct" memory, "fragment" it until it is released, "exit once" unless that step has failed,
- * print the "pid" or the "property" test.mode, "wait FILE" until FILE is deleted, "fault once FILE"
- * before that wait, "damage HASH" of a cached jar, or copy the artifact with a given hash. Its
- * state is a line for each outcome.
+ * print the "pid" or the "property" test.mode, "wait FILE" after an upload until FILE is deleted,
+ * "fault once FILE" before that wait, "damage HASH" of a cached jar, or copy the artifact with a
+ * given hash. Its state is a line for each outcome.
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   private static final int MAX_TRIMMED_MIB = 300;
@@ -165,6 +165,7 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
         } else if (input.startsWith("fault once ")) {
           failFirstAttempt(Path.of(input.substring("fault once ".length())), context);
         } else if (input.startsWith("wait ")) {
+          artifacts.writeArtifact(task.input());
           waitUntilDeleted(Path.of(input.substring("wait ".length())));
         } else if (input.equals("allocate")) {
           attachment = encodeText(Integer.toString(new byte[600 << 20].length));

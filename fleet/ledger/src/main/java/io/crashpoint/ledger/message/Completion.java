@@ -1,10 +1,13 @@
 package io.crashpoint.ledger.message;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskResult;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * How an attempt ended. Exactly one of {@code result}, {@code merge} and {@code failure} is set.
  *
  * @param cpuMillis the attempt's CPU time; a spool file of release 0.4.0 lacks it
+ * @param uploadedHashes the artifacts of its campaign that its result or merge may name, and that
+ *     the ledger has acknowledged during the attempt
  */
 public record Completion(
     Lease lease,
     @Nullable TaskResult result,
     @Nullable MergeResult merge,
     @Nullable Failure failure,
-    long cpuMillis) {
+    long cpuMillis,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> uploadedHashes) {
   /** What ended an attempt without a result. */
   public enum Cause {
     /** The task, as far as the worker can tell. */
@@ -50,6 +56,7 @@ public record Completion(
       throw new IllegalArgumentException(
           lease.getKey() + " needs either a result of its kind or a failure");
     }
+    uploadedHashes = uploadedHashes.stream().map(Transaction::sanitizeText).toList();
     if (result != null) {
       Objects.requireNonNull(result.summary(), "result.summary");
       Objects.requireNonNull(result.attachment(), "result.attachment");
@@ -59,17 +66,21 @@ public record Completion(
     }
   }
 
-  /** Creates a completion without CPU time. */
+  /** Creates a completion without CPU time or uploads. */
   public Completion(
       Lease lease,
       @Nullable TaskResult result,
       @Nullable MergeResult merge,
       @Nullable Failure failure) {
-    this(lease, result, merge, failure, 0);
+    this(lease, result, merge, failure, 0, List.of());
   }
 
   public Completion withCpuMillis(long millis) {
-    return new Completion(lease, result, merge, failure, millis);
+    return new Completion(lease, result, merge, failure, millis, uploadedHashes);
+  }
+
+  public Completion withUploadedHashes(List<String> hashes) {
+    return new Completion(lease, result, merge, failure, cpuMillis, hashes);
   }
 
   public static Completion createFailure(Lease lease, String message, String lastStep) {

@@ -183,6 +183,9 @@ public final class ExecutorMain {
     private volatile long servedMillis;
     private volatile String step = "";
 
+    /** Includes the uploads of its campaign's concurrent tasks, which share the store. */
+    private final Set<String> uploadedHashes = ConcurrentHashMap.newKeySet();
+
     Execution(Lease lease, OpenCampaign campaign) {
       this.lease = lease;
       this.campaign = campaign;
@@ -202,6 +205,7 @@ public final class ExecutorMain {
                     runner.mergeOutcomes(campaign.readMergeInput(lease.task().id())),
                     null)
                 : new Completion(lease, runner.runTask(lease.task(), this), null, null);
+        completion = completion.withUploadedHashes(List.copyOf(uploadedHashes));
       } catch (IOException
           | InterruptedException
           | RuntimeException
@@ -331,8 +335,14 @@ public final class ExecutorMain {
 
     @Override
     public String writeArtifact(byte[] content) throws IOException {
-      return new String(
-          callWorker(ExecutorMessage.Operation.WRITE_ARTIFACT, content), StandardCharsets.UTF_8);
+      String hash =
+          new String(
+              callWorker(ExecutorMessage.Operation.WRITE_ARTIFACT, content),
+              StandardCharsets.UTF_8);
+      executions.values().stream()
+          .filter(execution -> execution.lease.campaignId().equals(id))
+          .forEach(execution -> execution.uploadedHashes.add(hash));
+      return hash;
     }
 
     @Override
