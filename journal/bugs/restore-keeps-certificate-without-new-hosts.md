@@ -15,5 +15,5 @@ Clients and peers verify the host name, so none could reach the new coordinators
 
 ## Fix
 
-It refuses a certificate that it has generated and that lacks a host, before it writes a replica. Replacing it unasked would disconnect every worker.
-An operator's own certificate is not checked, since each coordinator may have a different one.
+It refuses a self-signed certificate, such as that of any release, that lacks a host, before it writes a replica. Replacing it unasked would disconnect every worker.
+One from an authority is not checked, since each coordinator may have a different one. A leader with such a certificate [hands over](unreachable-leader-keeps-leading.md).

@@ -53,4 +53,21 @@ final class FleetInitIT {
           .assertStatus(0);
     }
   }
+
+  /** Release 0.4.0 generated its certificates with this subject. */
+  @Test
+  void refusesAnySelfSignedCertificateThatLacksHost() throws Exception {
+    Path secrets = Files.createDirectories(directory.resolve("setup/coordinator"));
+    String command =
+        "openssl req -x509 -newkey rsa:2048 -nodes -keyout tls.key -out tls.crt -subj /O=crashpoint-tls -addext subjectAltName=DNS:a,DNS:*.example";
+    assertThat(new ProcessBuilder(command.split(" ")).directory(secrets.toFile()).start().waitFor())
+        .isZero();
+
+    assertThat(
+            new Launcher(directory)
+                .runCommand("fleet", "init", "--data", "setup", "a,b.example,c")
+                .assertStatus(2)
+                .errors())
+        .contains("tls.crt is not valid for c;");
+  }
 }

@@ -12,7 +12,6 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collection;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -60,25 +59,33 @@ final class Certificates {
   }
 
   /**
-   * Returns those of {@code hosts} that a certificate of {@link #createCertificate} lacks. For any
-   * other it returns none, since each coordinator may then have its own.
+   * Returns those of {@code hosts} that the only, self-signed certificate in the file lacks. For
+   * any other file it returns none, since each coordinator may then have its own certificate.
    */
   static List<String> listMissingHosts(Path certificateFile, List<String> hosts)
       throws IOException {
     try (InputStream input = Files.newInputStream(certificateFile)) {
-      X509Certificate certificate =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
-      if (names == null || !certificate.getIssuerX500Principal().getName().equals(SUBJECT)) {
+      var certificates = CertificateFactory.getInstance("X.509").generateCertificates(input);
+      if (certificates.size() != 1
+          || !(certificates.iterator().next() instanceof X509Certificate certificate)
+          || !certificate.getIssuerX500Principal().equals(certificate.getSubjectX500Principal())
+          || certificate.getSubjectAlternativeNames() == null) {
         return List.of();
       }
+      List<String> names =
+          certificate.getSubjectAlternativeNames().stream().map(name -> "" + name.get(1)).toList();
       return hosts.stream()
           .distinct()
-          .filter(host -> names.stream().noneMatch(name -> host.equalsIgnoreCase("" + name.get(1))))
+          .filter(host -> names.stream().noneMatch(name -> matchesHost(name, host)))
           .toList();
     } catch (GeneralSecurityException exception) {
       throw new IOException("cannot read the PEM certificate " + certificateFile, exception);
     }
+  }
+
+  private static boolean matchesHost(String name, String host) {
+    return name.equalsIgnoreCase(host)
+        || name.equalsIgnoreCase(host.replaceFirst("^[^.]+\\.", "*."));
   }
 
   private static void writePem(Path file, String label, byte[] content) throws IOException {

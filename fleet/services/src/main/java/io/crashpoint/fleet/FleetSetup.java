@@ -31,8 +31,8 @@ public final class FleetSetup {
   }
 
   /**
-   * Throws {@link IllegalArgumentException} if a certificate of {@link #createSecrets} exists and
-   * lacks one of {@code hosts}.
+   * Throws {@link IllegalArgumentException} if a self-signed certificate exists and lacks one of
+   * {@code hosts}.
    */
   public void checkCertificate(List<String> hosts) throws IOException {
     Path certificateFile = coordinatorDirectory.resolve(CoordinatorSettings.CERTIFICATE_FILE);
