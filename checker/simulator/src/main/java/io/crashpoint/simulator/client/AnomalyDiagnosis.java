@@ -20,6 +20,9 @@ final class AnomalyDiagnosis {
   private static final Pattern VARIABLE_TEXT =
       Pattern.compile("\\bnode-[a-z]\\b|\\b[A-Z]\\b|\\b[0-9a-f-]*[0-9][0-9a-f-]*\\b|[0-9]+");
 
+  /** What {@link ClientRequests} writes, or a prefix of it. */
+  private static final Pattern VALUE_TEXT = Pattern.compile("\\bv[0-9]+[a-z]*");
+
   private final Map<Long, String> refusalsByCallId = new HashMap<>();
   private final Set<Long> minorityCallIds = new HashSet<>();
 
@@ -36,8 +39,10 @@ final class AnomalyDiagnosis {
     }
   }
 
-  void recordRefusal(long callId, Exception refusal) {
-    refusalsByCallId.put(callId, String.valueOf(refusal.getMessage()));
+  /** The request's key and values differ between runs, and the message may quote a part of one. */
+  void recordRefusal(ClientRequests.Request request, Exception refusal) {
+    String message = String.valueOf(refusal.getMessage()).replace(request.key(), "KEY");
+    refusalsByCallId.put(request.callId(), VALUE_TEXT.matcher(message).replaceAll("VALUE"));
   }
 
   void recordFinalRead(String key, String value) {

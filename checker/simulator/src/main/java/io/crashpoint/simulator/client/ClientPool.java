@@ -1,8 +1,9 @@
 package io.crashpoint.simulator.client;
 
 import io.crashpoint.simulator.cluster.ClientProcess;
+import io.crashpoint.simulator.node.ProcessView;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.target.ProcessEnvironment;
+import io.crashpoint.target.Target;
 import io.crashpoint.target.TaskExecutor;
 import io.crashpoint.target.client.RefusedException;
 import io.crashpoint.target.client.TargetClient;
@@ -46,7 +47,8 @@ final class ClientPool {
   }
 
   private final RunContext context;
-  private final ProcessEnvironment environment;
+  private final Target target;
+  private final ProcessView environment;
   private final int node;
   private final Deque<Session> idleSessions = new ArrayDeque<>();
 
@@ -56,6 +58,7 @@ final class ClientPool {
   ClientPool(RunContext context, ClientProcess process, int node) {
     this.context = context;
     this.node = node;
+    target = process.getTarget();
     environment = process.getEnvironment();
   }
 
@@ -89,11 +92,12 @@ final class ClientPool {
   private Reply makeCall(Session session, ClientCall call) {
     try {
       if (session.client == null) {
-        session.client = context.target().getTarget().openClient(environment, node);
+        session.client = target.openClient(environment, node);
       }
       TargetClient client = session.client;
       return new Reply(call.callClient(client), null, true, client.getLeader());
     } catch (Exception exception) {
+      environment.reportIfRunError(exception);
       boolean sent = session.client != null && !(exception instanceof RefusedException);
       return new Reply(null, exception, sent, NodeSet.NO_NODE);
     }

@@ -156,7 +156,7 @@ public final class ClientProcesses {
           requests.recordResult(request, result, reply.value());
           String valueName = requests.getValueName(reply.value());
           if (result == OperationResult.REFUSED && reply.failure() != null) {
-            diagnosis.recordRefusal(request.callId(), reply.failure());
+            diagnosis.recordRefusal(request, reply.failure());
           } else if (result == OperationResult.SUCCEEDED && isFinalRead) {
             diagnosis.recordFinalRead(request.key(), valueName);
           }

@@ -2,6 +2,7 @@ package io.crashpoint.simulator.cluster;
 
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.sandbox.tcp.TcpHost;
+import io.crashpoint.simulator.deployment.Deployment;
 import io.crashpoint.simulator.network.TcpTransport;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.Incarnation;
@@ -11,7 +12,7 @@ import io.crashpoint.simulator.recording.GroupTrace;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.EventQueue;
 import io.crashpoint.simulator.run.RunContext;
-import io.crashpoint.target.ProcessEnvironment;
+import io.crashpoint.target.Target;
 import io.crashpoint.trace.Event;
 
 /**
@@ -24,7 +25,8 @@ public final class ClientProcess implements IncarnationHost {
   private final int id;
   private final Incarnation incarnation;
   private final TcpHost tcpHost;
-  private final ProcessEnvironment environment;
+  private final Target target;
+  private final ProcessView environment;
   private final EventQueue queue;
 
   private final int traceId;
@@ -36,8 +38,12 @@ public final class ClientProcess implements IncarnationHost {
     this.id = id;
     queue = context.queue();
     traceId = tcp.getTraceId(id);
-    incarnation = new Incarnation(context, this, id, 1, DiskImage.EMPTY);
-    environment = new ProcessView(context, incarnation);
+    // Servers are upgraded before their clients, so a client keeps the build that the nodes start
+    // on.
+    RunContext ownContext = new Deployment(context).getContext();
+    target = ownContext.target().getTarget();
+    incarnation = new Incarnation(ownContext, this, id, 1, DiskImage.EMPTY);
+    environment = new ProcessView(ownContext, incarnation);
     tcpHost =
         tcp.addHost(
             (receiver, bytes) -> incarnation.recordEvent(tcp.createWriteEvent(receiver, bytes)));
@@ -47,7 +53,12 @@ public final class ClientProcess implements IncarnationHost {
     return incarnation;
   }
 
-  public ProcessEnvironment getEnvironment() {
+  /** Returns the adapter over the build that this process runs. */
+  public Target getTarget() {
+    return target;
+  }
+
+  public ProcessView getEnvironment() {
     return environment;
   }
 

@@ -73,10 +73,12 @@ final class ClientServiceCheck {
         return;
       }
     }
+    // A server that has ignored their removal would still count these nodes in its quorums.
+    long otherNodes = findStartedNodes() & ~voters;
     long unprovenVoters = voters;
-    while (unprovenVoters != 0 && Long.bitCount(voters) > 2) {
+    while (unprovenVoters != 0 && (Long.bitCount(voters) > 2 || otherNodes != 0)) {
       group.getValidator().recordPrecondition(Precondition.BARE_MAJORITY);
-      long minority = selectMinority(voters, unprovenVoters);
+      long minority = selectMinority(voters, unprovenVoters) | otherNodes;
       WaitResult result = judgeAttempts(attemptMicros -> tryMajority(minority, attemptMicros));
       String isolation =
           "; the check isolated %s %s times for %s ms"
@@ -90,6 +92,13 @@ final class ClientServiceCheck {
       }
       unprovenVoters &= minority;
     }
+  }
+
+  private long findStartedNodes() {
+    return cluster.getNodes().stream()
+        .filter(ClusterNode::wasStarted)
+        .mapToLong(node -> NodeSet.createSingleton(node.getId()))
+        .sum();
   }
 
   /** Reads through {@code voter} alone; returns false if it breaks a promise to serve. */

@@ -69,4 +69,11 @@ public class ProcessView implements ProcessEnvironment {
   public TaskExecutor createBackgroundExecutor(String name) {
     return process.createBackgroundExecutor(name);
   }
+
+  /** Ends the run if {@code exception} is bad input, a class that does not link, or a full heap. */
+  public void reportIfRunError(Throwable exception) {
+    if (FailureClassifier.isRunError(exception)) {
+      process.reportFailure(exception);
+    }
+  }
 }

@@ -61,6 +61,7 @@ final class RecentExceptions {
   private final ArrayDeque<CaughtException> caught = new ArrayDeque<>();
 
   private @Nullable Throwable uncaught;
+  private @Nullable CaughtException linkageError;
   private long progressMicros;
 
   /** The first unchecked exceptions since the node last applied a command. */
@@ -85,6 +86,9 @@ final class RecentExceptions {
             context.queue().getNowMicros(),
             threads == null ? null : threads.getCurrentThread());
     caught.addFirst(entry);
+    if (exception instanceof LinkageError) {
+      linkageError = entry;
+    }
     if (caught.size() > MAX_EXCEPTION_COUNT) {
       caught.removeLast();
     }
@@ -103,6 +107,7 @@ final class RecentExceptions {
   /** A start that succeeds has dealt with its exceptions. */
   void clearCaught() {
     caught.clear();
+    linkageError = null;
     fatalCandidates.clear();
     recordProgress();
   }
@@ -117,6 +122,17 @@ final class RecentExceptions {
     }
     fatalCandidates.clear();
     progressMicros = context.queue().getNowMicros();
+  }
+
+  /**
+   * Throws if a class did not link since {@code startMicros}, or since the last progress. The
+   * library may have a fallback, but a stall then shows no bug.
+   */
+  void requireLinkedClasses(long startMicros) {
+    if (linkageError != null
+        && linkageError.timeMicros() >= Math.min(startMicros, progressMicros)) {
+      FailureClassifier.throwRunError(linkageError.exception());
+    }
   }
 
   long getProgressMicros() {

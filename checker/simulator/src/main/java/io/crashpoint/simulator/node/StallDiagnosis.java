@@ -30,9 +30,12 @@ public final class StallDiagnosis {
    * Returns the stall of {@code node} with the evidence that is closest to its origin.
    *
    * @param protocolMechanism what the messages show, or ""; it counts if the threads show nothing
+   * @throws IllegalStateException if a class that does not link may have caused the stall
    */
   public FailureCause explainStall(
       Incarnation node, List<Incarnation> peers, String protocolMechanism) {
+    node.getExceptions().requireLinkedClasses(startMicros);
+    peers.forEach(peer -> peer.getExceptions().requireLinkedClasses(startMicros));
     return findThreadProblem(node, "")
         .or(() -> findRepeated(node, RecentExceptions::isIoError, ""))
         .or(

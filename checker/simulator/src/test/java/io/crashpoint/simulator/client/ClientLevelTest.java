@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.generation.ScenarioFactory;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeServer;
+import io.crashpoint.simulator.fake.LoggingLibrary;
 import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.ProcessEnvironment;
+import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.Event;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +30,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientLevelTest {
   private static final List<Class<?>> CLASSES = List.of(FakeServer.class, FakeServer.Client.class);
@@ -81,7 +89,7 @@ class ClientLevelTest {
           3 | voter-is-stale         | [{wait: 1s}]   | write missing in some final reads
           3 | isolated-voter-is-stale | [{write: 20}, {isolate: C}, {burst: {count: 20, nodes: C}}, {wait: 2s}] | stale read in a minority
           1 | one-read-is-stale | [{write: 100}] | stale read in a majority
-          1 | size-limit-after-write | [{write: 40}], traffic: {value_bytes: 200} | refused-write-visible after refused
+          1 | size-limit-after-write | [{write: 40}], traffic: {value_bytes: 200} | refused-write-visible after refused KEY VALUE;
           """)
   void laterReadsTellBugsWithOneSubCaseApart(
       int voterCount, String bug, String steps, String expectedMechanism) {
@@ -111,7 +119,7 @@ class ClientLevelTest {
             runScript(PROMISING_TARGET, 3, "voter-refuses", steps, RunListener.NONE)
                 .violation()
                 .message())
-        .contains("a voter served no client", "RefusedException: refused through C");
+        .contains("a voter served no client", "RefusedException: refused", "through C");
   }
 
   @Test
@@ -133,6 +141,68 @@ class ClientLevelTest {
 
     assertThatThrownBy(() -> runScript(PROMISING_TARGET, 3, "none", steps, RunListener.NONE))
         .hasMessageContaining("implement " + method);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"settle_majority", "settle_successor", "settle_under_load"})
+  void stepThatNeedsIndexesIsInconclusive(String step) {
+    RunOutcome outcome = runScript(1, "none", "[{write: 3}, " + step + "]", RunListener.NONE);
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("claim level STATE_MACHINE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"missing-class, codec/Names", "invalid-client-setting, client_pool_size"})
+  void caughtErrorOfTheBundleIsNoStall(String bug, String expectedText) {
+    assertThatThrownBy(() -> runScript(1, bug, "[{write: 3}]", RunListener.NONE))
+        .hasMessageContaining(expectedText);
+  }
+
+  /** The server acknowledges the change, and keeps its data on A. */
+  @Test
+  void removedNodeDoesNotCountInTheFinalMajority() {
+    LoadedTarget target =
+        FakeRuns.loadAdapter(
+            List.of(
+                FakeServer.IgnoringChanges.class,
+                FakeServer.IgnoringClient.class,
+                FakeServer.class,
+                FakeServer.Client.class),
+            "threads=simulated\nsockets=simulated",
+            List.of());
+
+    RunOutcome outcome =
+        runScript(target, 1, "none", "[{write: 3}, {change_voters: [B]}]", RunListener.NONE);
+
+    assertThat(outcome.failureSite()).startsWith("a connected majority served no client");
+  }
+
+  /** Only the client of the build under test is broken. */
+  @Test
+  void clientsKeepTheEarlierBuild() {
+    TargetBundle bundle =
+        FakeRuns.createBundle(
+            CLASSES, "threads=simulated\nsockets=simulated", List.of(LoggingLibrary.class));
+    LoadedTarget loaded = LoadedTarget.load(bundle.withEarlierJars(bundle.libraryJars()));
+    LoadedTarget target =
+        loaded.withTarget(
+            new ForwardingTarget(loaded.getTarget()) {
+              @Override
+              public TargetClient openClient(ProcessEnvironment environment, int node)
+                  throws IOException {
+                throw new IOException("unknown request");
+              }
+            });
+    Scenario scenario = createScenario(target, 1, "none", "[{write: 3}]");
+
+    RunOutcome outcome =
+        Simulation.runScenario(
+            target,
+            scenario.withSettings(scenario.settings().withValue(ClusterSettings.UPGRADE_FROM, 1L)),
+            RunListener.NONE);
+
+    assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASS);
   }
 
   @Test

@@ -89,6 +89,11 @@ public final class FakeRuns {
   /** The first of {@code adapterClasses} is the target. */
   public static LoadedTarget loadAdapter(
       List<Class<?>> adapterClasses, String policy, List<Class<?>> libraryClasses) {
+    return LoadedTarget.load(createBundle(adapterClasses, policy, libraryClasses));
+  }
+
+  public static TargetBundle createBundle(
+      List<Class<?>> adapterClasses, String policy, List<Class<?>> libraryClasses) {
     Path adapter =
         writeJar(
             adapterClasses,
@@ -98,8 +103,7 @@ public final class FakeRuns {
                 InterceptionPolicy.RESOURCE_NAME,
                 policy));
     Path library = writeJar(libraryClasses, Map.of());
-    return LoadedTarget.load(
-        new TargetBundle("fake", List.of(adapter), List.of(library), List.of()));
+    return new TargetBundle("fake", List.of(adapter), List.of(library), List.of());
   }
 
   private static Path writeJar(List<Class<?>> classes, Map<String, String> resources) {

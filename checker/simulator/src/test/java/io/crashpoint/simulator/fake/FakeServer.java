@@ -1,6 +1,7 @@
 package io.crashpoint.simulator.fake;
 
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.InvalidSettingException;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.ProcessEnvironment;
 import io.crashpoint.target.client.RefusedException;
@@ -105,6 +106,13 @@ public class FakeServer implements ServerTarget {
 
   /** A request is a key to read, or "KEY VALUE;". A crash may leave a part of a record. */
   private static String applyRequest(Path log, String request, String bug) throws IOException {
+    if (bug.equals("missing-class")) {
+      try {
+        throw new NoClassDefFoundError("codec/Names");
+      } catch (Throwable exception) {
+        return REFUSAL;
+      }
+    }
     boolean oversized = bug.contains("size-limit") && request.length() > MAX_REQUEST_LENGTH;
     if (oversized && bug.equals("size-limit")) {
       return REFUSAL;
@@ -143,6 +151,9 @@ public class FakeServer implements ServerTarget {
 
   @Override
   public TargetClient openClient(ProcessEnvironment environment, int node) throws IOException {
+    if (environment.getSettings().getLibrarySetting("bug").equals("invalid-client-setting")) {
+      throw new InvalidSettingException("client_pool_size", "3", "at least 4");
+    }
     String host = ProcessEnvironment.getHostName(node);
     FIRST_ADDRESSES.putIfAbsent(host, InetAddress.getByName(host).getHostAddress());
     boolean cached = environment.getSettings().getLibrarySetting("bug").equals("cached-address");
@@ -160,6 +171,35 @@ public class FakeServer implements ServerTarget {
           Capability.LEADERSHIP_TRANSFER,
           Capability.CLIENT_VOTER_CHANGES);
     }
+  }
+
+  /** The same server, whose client acknowledges each voter change without making it. */
+  public static final class IgnoringChanges extends FakeServer {
+    @Override
+    public Set<Capability> getCapabilities() {
+      return Set.of(Capability.SMALL_GROUPS, Capability.CLIENT_VOTER_CHANGES);
+    }
+
+    @Override
+    public TargetClient openClient(ProcessEnvironment environment, int node) throws IOException {
+      return new IgnoringClient(super.openClient(environment, node));
+    }
+  }
+
+  /** Ignores a voter change. */
+  public record IgnoringClient(TargetClient client) implements TargetClient {
+    @Override
+    public String readKey(String key) throws Exception {
+      return client.readKey(key);
+    }
+
+    @Override
+    public void writeKey(String key, String value) throws Exception {
+      client.writeKey(key, value);
+    }
+
+    @Override
+    public void changeVoters(long voters) {}
   }
 
   /** Opens a connection for each call. */
@@ -183,7 +223,7 @@ public class FakeServer implements ServerTarget {
     private String callServer(String request) throws IOException, RefusedException {
       String response = sendRequest(host, request);
       if (response.equals(REFUSAL)) {
-        throw new RefusedException("refused");
+        throw new RefusedException("refused " + request);
       }
       return response;
     }
