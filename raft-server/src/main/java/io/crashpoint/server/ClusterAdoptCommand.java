@@ -1,10 +1,12 @@
 package io.crashpoint.server;
 
+import io.crashpoint.raft.admin.NodeDirectories;
 import io.crashpoint.server.config.ClusterDirectory;
 import io.crashpoint.server.config.ClusterIdentity;
 import io.crashpoint.server.config.NodeNames;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -16,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "adopt",
     description =
-        "Gives this cluster's id to stopped node directories of releases before 0.4.0. Nothing can check that they are this cluster's.")
+        "Gives this cluster's id to stopped node directories of releases before 0.4.0, or to an only voter's of 0.4.0. It refuses directories whose logs contradict each other, but nothing can check that they are this cluster's.")
 final class ClusterAdoptCommand implements Callable<Integer> {
   @Mixin private DataOption data = new DataOption();
 
@@ -32,11 +34,19 @@ final class ClusterAdoptCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterDirectory directory = data.getDirectory();
     UUID clusterId = directory.readClusterId();
-    for (int nodeId : NodeNames.parseNames(nodeNames).toArray()) {
-      Path nodeDirectory = directory.getNodeDirectory(nodeId);
+    List<Path> nodeDirectories =
+        Arrays.stream(NodeNames.parseNames(nodeNames).toArray())
+            .mapToObj(directory::getNodeDirectory)
+            .toList();
+    for (Path nodeDirectory : nodeDirectories) {
       if (ClusterIdentity.findClusterId(nodeDirectory) == null) {
         throw new IllegalArgumentException(nodeDirectory + " is not the directory of a node");
       }
+    }
+    if (nodeDirectories.size() > 1) {
+      NodeDirectories.verifySameHistory(nodeDirectories);
+    }
+    for (Path nodeDirectory : nodeDirectories) {
       ClusterIdentity.adoptDirectory(nodeDirectory, clusterId);
       System.out.println(nodeDirectory + " belongs to cluster " + clusterId + ".");
     }

@@ -26,6 +26,9 @@ final class ClusterBackupCommand implements Callable<Integer> {
   private static final Duration RETRY_TIMEOUT = Duration.ofSeconds(30);
   private static final long RETRY_INTERVAL_MILLIS = 200;
 
+  /** The most that one attempt counts against RETRY_TIMEOUT, so that a long one is repeated too. */
+  private static final Duration MAX_COUNTED_ATTEMPT = Duration.ofSeconds(3);
+
   @Mixin private DataOption data = new DataOption();
   @Mixin private OutputOption output = new OutputOption();
 
@@ -43,6 +46,7 @@ final class ClusterBackupCommand implements Callable<Integer> {
         if (status == null || !isLeader(status, config)) {
           continue;
         }
+        long attemptStartNanos = System.nanoTime();
         try (InputStream download = new BackupDownload(client, address)) {
           BackupSummary summary = Backups.saveBackup(download, file);
           System.out.println(
@@ -56,6 +60,8 @@ final class ClusterBackupCommand implements Callable<Integer> {
           return 0;
         } catch (BackupDownload.NodeException exception) {
           failure = Main.describeFailure(exception);
+          startNanos +=
+              Math.max(0, System.nanoTime() - attemptStartNanos - MAX_COUNTED_ATTEMPT.toNanos());
         }
       }
       Thread.sleep(RETRY_INTERVAL_MILLIS);
@@ -63,7 +69,7 @@ final class ClusterBackupCommand implements Callable<Integer> {
     throw new IllegalStateException(
         "no backup within "
             + RETRY_TIMEOUT.toSeconds()
-            + " s: "
+            + " s of retries: "
             + failure
             + ". If the cluster cannot serve, stop it and run `crashpoint cluster export`");
   }

@@ -118,6 +118,12 @@ class UpgradeCheck {
         cluster.addNode(nodeId);
       }
 
+      if (voterCount == 1) {
+        cluster.assertStartRefused(0, "before its cluster grew");
+        TestCluster.runCommand(
+            0, "cluster", "adopt", "--data", cluster.directory.path(), "--node", "A");
+      }
+
       cluster.startNodes(0, 1, 2);
 
       assertThat(cluster.retryRequest(0, "GET", "/v1/keys/key", "")).isEqualTo("saved");

@@ -12,16 +12,25 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The receiving end of a {@link PeerProtocol} connection. Any invalid frame closes it. */
+/**
+ * The receiving end of a {@link PeerProtocol} connection. Any invalid frame closes it.
+ *
+ * <p>Heartbeats wait behind a large frame, which can take longer than an election timeout. So while
+ * its bytes keep arriving, the last small append request is delivered again. A transport may
+ * duplicate a message, and the answers keep the leader in contact too.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
   private static final String DECODER_NAME = "frame-decoder";
+  private static final long REPETITION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final int MAX_REPEATED_BYTES = 64 << 10;
 
   /** Takes the messages of authenticated peers. */
   @FunctionalInterface
@@ -44,6 +53,12 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private PeerProtocol.@Nullable Transcript transcript;
   private Stage stage = Stage.HELLO;
   private int senderId;
+  private Runnable heartbeatRepetition = () -> {};
+
+  /** The consecutive socket reads that have completed no frame; -1 within one that has. */
+  private long incompleteReadCount;
+
+  private long repetitionNanos;
 
   private PeerReceiver(
       int nodeId,
@@ -74,12 +89,25 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    incompleteReadCount = -1;
     switch (stage) {
       case HELLO -> handleHello(context, frame);
       case PROOF -> verifyProof(context.pipeline(), Objects.requireNonNull(transcript), frame);
       case MESSAGES -> deliverMessage(frame);
       case CLOSED -> {}
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    long timeNanos = context.executor().ticker().nanoTime();
+    if (++incompleteReadCount <= 1) {
+      repetitionNanos = timeNanos + REPETITION_INTERVAL_NANOS;
+    } else if (stage == Stage.MESSAGES && timeNanos - repetitionNanos >= 0) {
+      repetitionNanos = timeNanos + REPETITION_INTERVAL_NANOS;
+      heartbeatRepetition.run();
+    }
+    context.fireChannelReadComplete();
   }
 
   @Override
@@ -140,6 +168,10 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
               + " to "
               + nodeId);
     }
-    consumer.receiveMessage(messageId, message, frame.readableBytes());
+    int byteCount = frame.readableBytes();
+    if (message.body() instanceof Message.AppendRequest && byteCount <= MAX_REPEATED_BYTES) {
+      heartbeatRepetition = () -> consumer.receiveMessage(messageId, message, byteCount);
+    }
+    consumer.receiveMessage(messageId, message, byteCount);
   }
 }

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,6 +76,29 @@ class PeerReceiverTest {
       assertThat(channel.isOpen()).isFalse();
     }
     assertThat(received).isEmpty();
+  }
+
+  @Test
+  void repeatsHeartbeatOnlyWhileBytesOfLongFrameArrive() {
+    EmbeddedChannel channel = openChannel(peerKey, RECEIVER);
+    channel.freezeTime();
+    writeFrame(channel, encodeFrame(SENDER));
+    for (int count = 0; count < 3; count++) {
+      channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+      channel.writeInbound(Unpooled.copyShort(0));
+      channel.writeInbound(Unpooled.copyShort(0));
+    }
+    assertThat(received).as("after keep-alive frames").hasSize(1);
+
+    channel.writeInbound(Unpooled.copyInt(1 << 20));
+    for (int count = 0; count < 3; count++) {
+      channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[1000]));
+    }
+    channel.advanceTimeBy(1, TimeUnit.SECONDS);
+    channel.runPendingTasks();
+
+    assertThat(received).hasSize(4).containsOnly(received.get(0));
   }
 
   private EmbeddedChannel createChannel() {

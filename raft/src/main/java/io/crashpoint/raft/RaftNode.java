@@ -28,17 +28,20 @@ public interface RaftNode {
    * @param clusterId drawn at random once for the group, and kept outside the data directories
    * @param initialVoters the configuration at index 0, with one voter or at least three; the same
    *     on every node, whenever it joins
-   * @throws IOException also if the directory already holds a node's files
+   * @throws IOException also if the directory holds other files of a node than this call writes
    */
   static void formatStorage(UUID clusterId, int nodeId, Path dataDirectory, NodeSet initialVoters)
       throws IOException {
+    if (clusterId.equals(NO_CLUSTER_ID)) {
+      throw new IllegalArgumentException("clusterId is " + clusterId + ", expected a random id");
+    }
     OfflineStorage.formatStorage(clusterId, nodeId, dataDirectory, initialVoters);
   }
 
   /** Creates the storage of a node of a group with {@link #NO_CLUSTER_ID}. */
   static void formatStorage(int nodeId, Path dataDirectory, NodeSet initialVoters)
       throws IOException {
-    formatStorage(NO_CLUSTER_ID, nodeId, dataDirectory, initialVoters);
+    OfflineStorage.formatStorage(NO_CLUSTER_ID, nodeId, dataDirectory, initialVoters);
   }
 
   /**

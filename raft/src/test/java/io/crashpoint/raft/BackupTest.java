@@ -178,6 +178,25 @@ class BackupTest {
   }
 
   @Test
+  void directoriesOfTwoClustersWithoutIdsAreRefused() throws IOException {
+    Path otherRoot = Files.createDirectory(directory.resolve("other"));
+    // Equal schedules give both clusters the same terms.
+    List<Path> directories = new ArrayList<>();
+    for (String text : List.of("b", "c")) {
+      try (TestCluster other =
+          TestCluster.startServing(otherRoot.resolve(text), TestCluster.SETTINGS, 3, 3)) {
+        other.writeText(text);
+        directories.add(other.getDirectory(A));
+      }
+    }
+
+    assertThatThrownBy(() -> NodeDirectories.verifySameHistory(directories))
+        .hasMessageContaining("different entries of one term at index 3");
+    assertThatThrownBy(() -> Backups.exportDirectories(directories, file))
+        .hasMessageContaining("different entries of one term at index 3");
+  }
+
+  @Test
   void exportAssumesClusterOfDirectoryWithoutId() throws IOException {
     cluster.close();
     NodeDirectories.assignClusterId(cluster.getDirectory(B), NEW_ID);

@@ -3,6 +3,8 @@ package io.crashpoint.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.raft.admin.Backups;
+import io.crashpoint.raft.admin.NodeDirectories;
 import io.crashpoint.raft.internal.storage.CorruptStorageException;
 import io.crashpoint.raft.internal.storage.LegacyDirectories;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,6 +179,62 @@ class RecoveryTest {
 
     cluster.startNode(0);
     cluster.awaitText(0, TEXT);
+  }
+
+  @Test
+  void repeatsFormatThatWroteItsHardState() throws IOException {
+    Path spare = cluster.getDirectory(1);
+    RaftNode.formatStorage(1, spare, NodeSet.of(0));
+    Path marker = Files.createFile(spare.resolve("format.tmp"));
+
+    RaftNode.formatStorage(1, spare, NodeSet.of(0));
+
+    assertThat(marker).doesNotExist();
+    assertThatThrownBy(() -> RaftNode.formatStorage(2, spare, NodeSet.of(0)))
+        .isInstanceOf(FileAlreadyExistsException.class);
+    assertThatThrownBy(() -> RaftNode.formatStorage(new UUID(0, 0), 1, spare, NodeSet.of(0)))
+        .hasMessageContaining("expected a random id");
+  }
+
+  @Test
+  void ignoresAndKeepsForeignFilesWithItsSuffixes() throws IOException {
+    takeSnapshotAndStop();
+    List<Path> foreignFiles =
+        List.of(
+            dataDirectory.resolve("log/._" + getLastFile("log").getFileName()),
+            dataDirectory.resolve("log/server.log"),
+            dataDirectory.resolve("snapshot/._" + getLastFile("snapshot").getFileName()),
+            dataDirectory.resolve("snapshot/copy.snapshot"));
+    for (Path file : foreignFiles) {
+      Files.write(file, new byte[100]);
+    }
+
+    takeSnapshotAndStop();
+
+    assertThat(foreignFiles).allMatch(Files::exists);
+    assertThat(Backups.inspectDirectory(dataDirectory).lastIndex()).isGreaterThan(TEXT.length());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyVoterOfEarlierReleaseLeadsOnlyOnceItIsConfirmed(boolean current) throws IOException {
+    LegacyDirectories.removeClusterId(dataDirectory);
+    for (int count = 0; count < 2; count++) {
+      assertThat(NodeDirectories.mayBeFormerOnlyVoter(dataDirectory)).isTrue();
+      assertThat(cluster.startNode(0).failure).hasMessageContaining("before its group grew");
+      cluster.stopNode(0);
+    }
+
+    if (current) {
+      NodeDirectories.assignClusterId(dataDirectory, RaftNode.NO_CLUSTER_ID);
+    } else {
+      NodeDirectories.markLost(dataDirectory);
+    }
+
+    assertThat(NodeDirectories.mayBeFormerOnlyVoter(dataDirectory)).isFalse();
+    assertThat(cluster.startNode(0).failure).isNull();
+    cluster.runFor(1000);
+    assertThat(cluster.findLeader()).isEqualTo(current ? 0 : RaftNode.NO_NODE);
   }
 
   private SnapshotMetadata takeSnapshotAndStop() {

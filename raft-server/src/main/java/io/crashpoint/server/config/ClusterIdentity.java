@@ -56,6 +56,14 @@ public final class ClusterIdentity {
               + " directory, run `crashpoint cluster adopt` with the same --data and --node."
               + " Otherwise move it away");
     }
+    if (clusterId.equals(findClusterId(nodeDirectory))
+        && NodeDirectories.mayBeFormerOnlyVoter(nodeDirectory)) {
+      throw new IllegalArgumentException(
+          nodeDirectory
+              + " is an only voter's from before release 0.5.0, and may be a copy from before its"
+              + " cluster grew. If the cluster still has one voter, run `crashpoint cluster adopt`"
+              + " with the same --data and --node. Otherwise move it away");
+    }
     adoptDirectory(nodeDirectory, clusterId);
   }
 

@@ -9,7 +9,12 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** A blocking client of the HTTP API. It never repeats a write. */
@@ -41,13 +46,25 @@ public final class ApiClient {
       Duration timeout,
       HttpResponse.BodyHandler<T> bodyHandler)
       throws IOException, InterruptedException {
-    return client.send(
-        HttpRequest.newBuilder(URI.create(url))
-            .method(method, HttpRequest.BodyPublishers.ofString(body))
-            .header("Authorization", token.formatHeader())
-            .timeout(timeout)
-            .build(),
-        bodyHandler);
+    CompletableFuture<HttpResponse<T>> exchange =
+        client.sendAsync(
+            HttpRequest.newBuilder(URI.create(url))
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .header("Authorization", token.formatHeader())
+                .build(),
+            bodyHandler);
+    try {
+      // The timeout of an HttpRequest ends with the headers of the response.
+      return exchange.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException exception) {
+      throw new HttpTimeoutException("no complete response within " + timeout.toMillis() + " ms");
+    } catch (ExecutionException exception) {
+      throw exception.getCause() instanceof IOException failure
+          ? failure
+          : new IOException(exception.getCause());
+    } finally {
+      exchange.cancel(true);
+    }
   }
 
   /** Returns the status of the node at {@code address}, or null if it is down or recovering. */

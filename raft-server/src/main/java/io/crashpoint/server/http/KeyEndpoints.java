@@ -43,15 +43,28 @@ final class KeyEndpoints {
 
   private CompletableFuture<ApiResponse> putKey(
       String key, Map<String, List<String>> parameters, byte[] value) {
-    if (node.isStoreFull()) {
-      throw new ApiException(
-          507,
-          "the store exceeds "
-              + node.getLimits().getStoreBytes()
-              + " bytes or "
-              + node.getLimits().getKeyCount()
-              + " keys; delete keys, or raise -Xmx on every node");
+    if (!node.isStoreFull()) {
+      return writeValue(key, parameters, value);
     }
+    // This node may lag behind a delete. A read fails on a follower, which then forwards the put.
+    return node.readKey(key)
+        .thenCompose(
+            result -> {
+              if (node.isStoreFull()) {
+                throw new ApiException(
+                    507,
+                    "the store exceeds "
+                        + node.getLimits().getStoreBytes()
+                        + " bytes or "
+                        + node.getLimits().getKeyCount()
+                        + " keys; delete keys, or raise -Xmx on every node");
+              }
+              return writeValue(key, parameters, value);
+            });
+  }
+
+  private CompletableFuture<ApiResponse> writeValue(
+      String key, Map<String, List<String>> parameters, byte[] value) {
     if (parameters.isEmpty()) {
       return writeKey(Command.Operation.PUT, key, null, value);
     }

@@ -2,9 +2,12 @@ package io.crashpoint.raft.admin;
 
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.StorageStatus;
+import io.crashpoint.raft.internal.storage.DirectoryExport;
+import io.crashpoint.raft.internal.storage.FormerOnlyVoters;
 import io.crashpoint.raft.internal.storage.OfflineStorage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +18,25 @@ public final class NodeDirectories {
   /** Returns the cluster of {@code directory}, or null if it is missing or not formatted. */
   public static @Nullable UUID findClusterId(Path directory) throws IOException {
     return OfflineStorage.findClusterId(directory);
+  }
+
+  /**
+   * Returns whether {@code directory} is that of an only voter from before release 0.5.0. It may be
+   * a copy from before its group grew, so no node starts on it. If the group still has one voter,
+   * confirm that with {@link #assignClusterId}, also for {@link RaftNode#NO_CLUSTER_ID}. Otherwise
+   * call {@link #markLost}.
+   */
+  public static boolean mayBeFormerOnlyVoter(Path directory) throws IOException {
+    return FormerOnlyVoters.inspectDirectory(directory);
+  }
+
+  /**
+   * Compares the directories of stopped nodes, before they get one cluster id.
+   *
+   * @throws IllegalArgumentException if their logs prove that they have different histories
+   */
+  public static void verifySameHistory(List<Path> directories) throws IOException {
+    DirectoryExport.verifySameHistory(directories);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 
 /** Reads stopped directories without changing them, and saves the newest history as a backup. */
 public final class DirectoryExport implements Closeable {
@@ -44,13 +45,12 @@ public final class DirectoryExport implements Closeable {
       List<Path> directories, Path file, ExportOptions options) throws IOException {
     List<DirectorySummary> summaries = new ArrayList<>();
     Map<Path, Long> terms = new HashMap<>();
-    for (Path directory : directories) {
-      try (DirectoryExport export = new DirectoryExport(directory)) {
-        Content content = export.readContent();
-        summaries.add(content.summary());
-        terms.put(directory, content.term());
-      }
-    }
+    visitContents(
+        directories,
+        content -> {
+          summaries.add(content.summary());
+          terms.put(content.summary().directory(), content.term());
+        });
     DirectorySummary newest =
         summaries.stream()
             .max(LOG_ORDER)
@@ -72,6 +72,37 @@ public final class DirectoryExport implements Closeable {
       BackupWriter.saveBackup(
           new BackupStream(getClusterId(newest, options), snapshot, entries), file);
       return content.summary();
+    }
+  }
+
+  /** See {@code NodeDirectories.verifySameHistory}. */
+  public static void verifySameHistory(List<Path> directories) throws IOException {
+    visitContents(directories, content -> {});
+  }
+
+  /** Reads each directory in turn, and refuses one whose log contradicts an earlier one's. */
+  private static void visitContents(List<Path> directories, Consumer<Content> visitor)
+      throws IOException {
+    List<LogDigest> digests = new ArrayList<>();
+    for (Path directory : directories) {
+      try (DirectoryExport export = new DirectoryExport(directory)) {
+        Content content = export.readContent();
+        LogDigest digest = new LogDigest(content.history());
+        for (int position = 0; position < digests.size(); position++) {
+          long index = digest.findContradiction(digests.get(position));
+          if (index > 0) {
+            throw new IllegalArgumentException(
+                directories.get(position)
+                    + " and "
+                    + directory
+                    + " have different entries of one term at index "
+                    + index
+                    + ", so they are of different clusters or histories; name those of one");
+          }
+        }
+        digests.add(digest);
+        visitor.accept(content);
+      }
     }
   }
 

@@ -4,7 +4,9 @@ import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
 import io.crashpoint.raft.StorageStamp;
+import io.crashpoint.raft.internal.Encoding;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,6 +32,17 @@ public final class LegacyDirectories {
               .withCommittedEntry(1, 1));
       offline.runSteps();
     }
+  }
+
+  /** Rewrites the hard state in format version 1, which has no cluster id. */
+  public static void removeClusterId(Path directory) throws IOException {
+    Path file = directory.resolve("hard-state");
+    byte[] bytes = Files.readAllBytes(file);
+    int offset = Long.BYTES + Encoding.CLUSTER_ID_BYTES;
+    ByteBuffer buffer = ByteBuffer.allocate(bytes.length - Encoding.CLUSTER_ID_BYTES);
+    buffer.put(bytes, 0, Integer.BYTES).putInt(1);
+    Encoding.putChecksum(buffer.put(bytes, offset, bytes.length - offset - Integer.BYTES));
+    Files.write(file, buffer.array());
   }
 
   /** Deletes the acknowledged index of an only voter, and gives it a stamp of such a release. */
