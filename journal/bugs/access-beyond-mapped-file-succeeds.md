@@ -15,4 +15,4 @@ A mapping is a direct buffer that keeps its size, and only stores were intercept
 ## Fix
 
 Each load and store of a `ByteBuffer`, and each call that passes one to a checksum, a decoder or a file, checks its range. A heap buffer costs one
-field test. Views of another element type and `Unsafe` do not reveal their address, and stay unchecked.
+field test. While a mapping is truncated, a view of another element type is located by its address, and checked too. `Unsafe` and `VarHandle` stay unchecked.

@@ -26,7 +26,6 @@ final class RaftVariantBundle {
         raft.libraryJars().get(0),
         Files.createDirectories(target.resolve("library")).resolve("raft.jar"));
     String className = variant.getName();
-    // The first jar in name order that declares a target is used.
     try (ZipOutputStream jar =
         new ZipOutputStream(Files.newOutputStream(adapterDirectory.resolve("custom.jar")))) {
       for (Class<?> member : variant.getNestMembers()) {

@@ -40,4 +40,7 @@ public interface MappedBuffers {
   boolean canHoldStores();
 
   boolean isMapped(ByteBuffer buffer);
+
+  /** Returns whether {@link #checkAccess} can fail for any buffer. */
+  boolean hasTruncatedMapping();
 }

@@ -39,6 +39,9 @@ final class EscapingCalls {
               SANDBOX + "files/UrlCalls\\.(openStream|openConnection|getContent)\\(",
               ", if the URL names a host; " + AVOID_CALL),
           new ConditionalEscape(
+              "(javax/xml/parsers/\\w+|org/xml/sax/XMLReader)\\.parse\\(",
+              ", if it gets a system id or the document has an external entity; pass a stream, and set an EntityResolver"),
+          new ConditionalEscape(
               SANDBOX + "management/EnvironmentCalls\\.getenv\\(",
               ", if the host has that variable; give its value in "
                   + EnvironmentCalls.RESOURCE_NAME),

@@ -87,6 +87,8 @@ final class FixtureBundle {
             new Random(seed),
             "getTimeMillis",
             1234L,
+            "getStartTimeMillis",
+            1000L,
             "getWallClockOffsetMillis",
             0L,
             "getInstantSyncCount",

@@ -78,8 +78,8 @@ class NameLookupTest {
   }
 
   @Test
-  void hostHasNoNetworkInterface() {
-    assertThat((List<?>) callMethod("listInterfaces")).containsOnlyNulls();
+  void hostHasOnlyTheSimulatedLoopbackInterface() {
+    assertThat(callMethod("listInterfaces")).hasToString("[lo, lo, lo, [lo 127.0.0.1], 1]");
   }
 
   @ParameterizedTest

@@ -201,7 +201,7 @@ class RealJvmComparisonTest {
     assertThat(
             new FixtureNode(1)
                 .callMethod(threadedTarget, "RareCallLibrary.accessTruncatedMapping", "/"))
-        .isEqualTo("ok fault ".repeat(10));
+        .isEqualTo("ok fault ".repeat(13));
   }
 
   @Test

@@ -31,11 +31,17 @@ class RunIndependenceTest {
       List<?> before =
           (List<?>) new FixtureNode(1).callMethod(target, "GlobalStateLibrary.listPropertyNames");
       System.setProperty("sun.fixture", "set");
+      System.setProperty("jnidispatch.fixture", "set");
 
-      assertThat(new FixtureNode(1).callMethod(target, "GlobalStateLibrary.listPropertyNames"))
-          .isEqualTo(List.of(before.get(0), "set"));
+      try (LoadedTarget laterTarget = loadTarget()) {
+        for (LoadedTarget checked : List.of(target, laterTarget)) {
+          assertThat(new FixtureNode(1).callMethod(checked, "GlobalStateLibrary.listPropertyNames"))
+              .isEqualTo(List.of(before.get(0), "set"));
+        }
+      }
     } finally {
       System.clearProperty("sun.fixture");
+      System.clearProperty("jnidispatch.fixture");
     }
   }
 

@@ -3,6 +3,7 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.fixture.LaterApiLibrary;
 import io.crashpoint.sandbox.fixture.MessageClaimingTarget;
 import io.crashpoint.sandbox.fixture.RareCallLibrary;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -69,6 +70,44 @@ class SocketInterceptionTest {
                     .doesNotContain("Optional", "ThreadScheduler", "junit"));
     assertThat(forms.get(1).toString())
         .contains("java.io.IOException: outer", "Caused by: java.lang.Error: inner");
+  }
+
+  @Test
+  void interruptOfVirtualThreadClosesItsSocket() throws Exception {
+    String expected =
+        "[Closed by interrupt true true, Closed by interrupt true true, 0, Closed by interrupt true true]";
+
+    assertThat(new FixtureNode(1).callMethod(target, "LaterApiLibrary.interruptSocketCalls"))
+        .isEqualTo(expected);
+    if (Runtime.version().feature() >= 21) {
+      assertThat(LaterApiLibrary.interruptSocketCalls()).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void staticHostNameIsThatOfTheNode() {
+    assertThat(new FixtureNode(1).callMethod(target, "NodeHostLibrary.getStaticName"))
+        .isEqualTo("node-a");
+  }
+
+  @Test
+  void hostNameInASharedInitializerIsAnEscape(@TempDir Path home) throws Exception {
+    try (LoadedTarget ownTarget =
+        LoadedTarget.load(
+            FixtureBundle.createBundle(home, ThreadMode.SIMULATED, "sockets=simulated"))) {
+      assertThatThrownBy(
+              () -> new FixtureNode(1).callMethod(ownTarget, "NodeHostLibrary.getSharedName"))
+          .hasMessageContainingAll("SharedHost", "asks for the local host");
+    }
+  }
+
+  @Test
+  void hostKeepsItsNameAndInterfaceAtANewAddress() {
+    FixtureNode node = new FixtureNode(1);
+    node.getTcpHost().changeAddress();
+
+    assertThat(node.callMethod(target, "NodeHostLibrary.describeOwnInterface"))
+        .isEqualTo("node-a eth0 true/false 100.64.1.0");
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.fixture.FixtureTarget;
 import io.crashpoint.sandbox.rewriting.InterceptionPolicy;
 import io.crashpoint.target.Target;
 import io.crashpoint.target.workload.Workload;
@@ -184,6 +185,33 @@ class TargetBundleTest {
             policy.getBytes(StandardCharsets.UTF_8)),
         0);
     return TargetBundle.locate(home, "fixture", List.of());
+  }
+
+  @Test
+  void selectsTheTargetThatVariesTheOtherWhateverTheNamesOfTheirJars() throws IOException {
+    Path base = bundle.adapterJars().get(0);
+    Path variant =
+        writeAdapter("variant.jar", "wraps " + FixtureTarget.class.getName().replace('.', '/'));
+    Path unrelated = writeAdapter("unrelated.jar", "wraps nothing");
+
+    assertThat(AdapterSelection.sortJars(List.of(base, variant))).containsExactly(variant, base);
+    assertThat(AdapterSelection.sortJars(List.of(variant, base))).containsExactly(variant, base);
+    assertThatThrownBy(
+            () ->
+                LoadedTarget.load(
+                    new TargetBundle("two", List.of(base, unrelated), List.of(), List.of())))
+        .hasMessageContainingAll("FixtureTarget in adapter.jar", "team.Variant in unrelated.jar");
+  }
+
+  private Path writeAdapter(String name, String classText) throws IOException {
+    return FixtureBundle.writeJar(
+        home.resolve(name),
+        Map.of(
+            "META-INF/services/" + Target.class.getName(),
+            "team.Variant".getBytes(StandardCharsets.UTF_8),
+            "team/Variant.class",
+            classText.getBytes(StandardCharsets.UTF_8)),
+        0);
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.RewrittenClasses;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.runtime.TargetProperties;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.Simulation;
@@ -23,6 +24,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
 
@@ -97,10 +99,11 @@ public final class FreshReplay {
 
   /** The library may read any system property, and a test may set one without a -D option. */
   private static Properties copyStringProperties() {
-    Properties copy = (Properties) System.getProperties().clone();
-    copy.entrySet()
-        .removeIf(
-            entry -> !(entry.getKey() instanceof String && entry.getValue() instanceof String));
+    Properties copy = new Properties();
+    for (String name : System.getProperties().stringPropertyNames()) {
+      Optional.ofNullable(TargetProperties.getJvmValue(name))
+          .ifPresent(value -> copy.setProperty(name, value));
+    }
     return copy;
   }
 

@@ -2,6 +2,7 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ClassPaths;
+import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.explorer.execution.HeapEstimate;
 import java.io.BufferedReader;
 import java.io.File;
@@ -178,6 +179,8 @@ public final class ReplayJvmPool implements AutoCloseable {
         .map(Module::getName)
         .filter(name -> name.startsWith("jdk.incubator."))
         .forEach(name -> command.add("--add-modules=" + name));
+    // A target lists these names. Their values, which may be secret, come with each request.
+    LibraryProperties.readProperties().keySet().forEach(name -> command.add("-D" + name));
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());
     String classArchive = System.getProperty("crashpoint.archive");
     if (classArchive != null) {

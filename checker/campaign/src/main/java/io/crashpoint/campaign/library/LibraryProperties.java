@@ -1,7 +1,7 @@
 package io.crashpoint.campaign.library;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.lang.management.ManagementFactory;
+import io.crashpoint.sandbox.runtime.TargetProperties;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -11,22 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The system properties with which a user configures the library under test. */
 public final class LibraryProperties {
-  /** These configure the JDK or Crashpoint, and some hold the password of a proxy or key store. */
-  private static final Pattern HOST_OPTION =
-      Pattern.compile(
-          "-D(socks|(crashpoint|java|javax|jdk|sun|com\\.sun|https?|ftp|file|user|stdout|stderr)\\.)");
-
-  /** A build tool or an IDE passes these to its test JVM, with values that differ between runs. */
-  private static final Pattern TOOL_PROPERTY =
-      Pattern.compile("(org\\.gradle|surefire|maven|idea|junit|kotlinx)\\.");
-
   private LibraryProperties() {}
 
   /**
@@ -35,7 +24,7 @@ public final class LibraryProperties {
    */
   public static String formatHashes() {
     return readProperties().entrySet().stream()
-        .filter(entry -> !TOOL_PROPERTY.matcher(entry.getKey()).lookingAt())
+        .filter(entry -> !TargetProperties.isToolProperty(entry.getKey()))
         .map(
             entry ->
                 URLEncoder.encode(entry.getKey(), StandardCharsets.UTF_8)
@@ -53,7 +42,7 @@ public final class LibraryProperties {
       String[] parts = entry.split("=", 2);
       if (parts.length == 2) {
         String name = URLDecoder.decode(parts[0], StandardCharsets.UTF_8);
-        String value = name.isEmpty() ? null : System.getProperty(name);
+        String value = name.isEmpty() ? null : TargetProperties.getJvmValue(name);
         if (value == null || !hashValue(value).equals(parts[1])) {
           names.add(name);
         }
@@ -68,14 +57,7 @@ public final class LibraryProperties {
 
   /** Returns the value of each such -D option of this JVM, by the property's name. */
   public static SortedMap<String, String> readProperties() {
-    SortedMap<String, String> properties = new TreeMap<>();
-    for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
-      if (option.startsWith("-D") && !HOST_OPTION.matcher(option).lookingAt()) {
-        String[] parts = option.substring("-D".length()).split("=", 2);
-        properties.put(parts[0], parts.length == 1 ? "" : parts[1]);
-      }
-    }
-    return properties;
+    return TargetProperties.readLibraryOptions();
   }
 
   /** Returns the names that this JVM or {@code expected} lacks, or whose values differ. */

@@ -30,19 +30,37 @@ public final class InitializerEffects {
               "Ljava/util/concurrent/(TimeUnit|atomic/\\w+FieldUpdater);",
               "L(org/slf4j/Logger|java/lang/System\\$Logger);"));
 
-  /** Matches {@code owner.name} of the JDK's methods that change or read the state of a node. */
+  /**
+   * Matches {@code owner.name} of the JDK's methods that only compute, unless they are among the
+   * {@link #STATEFUL_JDK_CALLS}. Any other may depend on the node.
+   */
+  private static final Pattern PURE_JDK_CALLS =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/(Boolean|Byte|Character|Short|Integer|Long|Float|Double|Number|(Strict)?Math)[.$]",
+              "java/lang/(String\\w*|CharSequence|Comparable|Iterable|Enum|Record|Object|Class\\w*|Package|Module)\\.",
+              "java/lang/(Throwable|\\w*Exception|\\w*Error|\\w*ThreadLocal)\\.",
+              "java/lang/System\\.(arraycopy|lineSeparator|getenv|getLogger|getSecurityManager)$",
+              "java/lang/Runtime(\\.(getRuntime|availableProcessors|maxMemory|version)$|\\$Version\\.)",
+              "java/lang/(annotation|constant|invoke|ref|reflect)/",
+              "java/(io|math|nio|text|time|util)/",
+              "java/net/(URI|URLEncoder|URLDecoder|IDN)\\.",
+              "java/security/(AccessController|MessageDigest)\\."));
+
+  /** Matches {@code owner.name} of those among them that change or read the state of a node. */
   private static final Pattern STATEFUL_JDK_CALLS =
       Pattern.compile(
           String.join(
               "|",
-              "java/lang/System\\.(set|\\w+Propert|nanoTime|currentTimeMillis)",
               "java/lang/\\w+\\.(get(Boolean|Integer|Long)|random)$",
               "java/util/\\w+\\.(setDefault|randomUUID|shuffle)$",
               "java/util/(Date\\.<init>|\\w*Calendar\\.)",
               "java/time/(Clock\\.|InstantSource\\.|[\\w/]+\\.(now|dateNow)$)",
               "java/[\\w/]*Random\\w*\\.",
               "java/io/File\\.(?!(<init>|getName|getPath|getParent|getParentFile|toString)$)",
-              "java/(io/File\\w+|nio/file/Files|nio/channels/\\w+)\\."));
+              "java/(io/File\\w+|nio/file/File(s|Store)|nio/channels/[\\w/]+)\\.",
+              "java/nio/file/Path\\.toRealPath"));
 
   private final ClassFiles classFiles;
   private final Predicate<String> ownsState;
@@ -88,8 +106,10 @@ public final class InitializerEffects {
   private boolean usesNodeState(
       String className, AbstractInsnNode instruction, Set<String> inspectedNames) {
     if (instruction instanceof MethodInsnNode call) {
+      String method = call.owner + '.' + call.name;
       return call.owner.startsWith("java/")
-          ? STATEFUL_JDK_CALLS.matcher(call.owner + '.' + call.name).lookingAt()
+          ? !PURE_JDK_CALLS.matcher(method).lookingAt()
+              || STATEFUL_JDK_CALLS.matcher(method).lookingAt()
           : !call.owner.equals("org/slf4j/LoggerFactory");
     } else if (instruction instanceof InvokeDynamicInsnNode lambda) {
       return Arrays.stream(lambda.bsmArgs)

@@ -1,6 +1,6 @@
 package io.crashpoint.sandbox.files;
 
-import java.lang.reflect.Field;
+import io.crashpoint.sandbox.memory.DirectMemory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -19,31 +19,12 @@ final class DirectBuffers {
 
   /** Returns false for a slice or a duplicate, which {@code Unsafe.invokeCleaner} refuses. */
   static boolean freeBuffer(ByteBuffer buffer) {
-    if (!hasCleaner(buffer)) {
+    if (!DirectMemory.hasCleaner(buffer)) {
       return false;
     }
     for (ByteBuffer view = buffer.duplicate().clear(); view.hasRemaining(); ) {
       view.put(POISON, 0, Math.min(POISON.length, view.remaining()));
     }
     return true;
-  }
-
-  /** No public method tells this. The caller uses {@code Unsafe} anyway. */
-  private static boolean hasCleaner(ByteBuffer buffer) {
-    try {
-      Class<?> unsafeClass = Class.forName("sun.misc.Unsafe");
-      Field instance = unsafeClass.getDeclaredField("theUnsafe");
-      instance.setAccessible(true);
-      Object unsafe = instance.get(null);
-      Field cleaner = Class.forName("java.nio.DirectByteBuffer").getDeclaredField("cleaner");
-      Object offset =
-          unsafeClass.getMethod("objectFieldOffset", Field.class).invoke(unsafe, cleaner);
-      return unsafeClass
-              .getMethod("getObject", Object.class, long.class)
-              .invoke(unsafe, buffer, offset)
-          != null;
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("Cannot read the cleaner of a direct buffer", exception);
-    }
   }
 }

@@ -2,6 +2,7 @@ package io.crashpoint.sandbox.files;
 
 import io.crashpoint.disk.DiskFileSystem;
 import io.crashpoint.disk.MappedBuffers;
+import io.crashpoint.sandbox.memory.DirectMemory;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,6 +45,30 @@ public final class MappedFiles {
   /** Runs before a call that reads the remaining bytes of {@code buffer}. */
   public static void checkAccess(ByteBuffer buffer) {
     checkAccess(buffer, buffer.remaining());
+  }
+
+  /**
+   * Runs before an access to {@code length} elements of a typed view, each of {@code elementBytes}.
+   */
+  public static void checkElements(Buffer view, int index, int length, int elementBytes) {
+    // A range outside the view gets the exception of the access itself.
+    if (mayBeMapped(view)
+        && getMappedBuffers().hasTruncatedMapping()
+        && index >= 0
+        && length > 0
+        && length <= view.limit() - index) {
+      ByteBuffer parent = DirectMemory.findParent(view);
+      if (parent != null) {
+        int offset = (int) (DirectMemory.getAddress(view) - DirectMemory.getAddress(parent));
+        checkAccess(
+            parent.duplicate().clear().slice(offset + index * elementBytes, length * elementBytes));
+      }
+    }
+  }
+
+  /** Like {@link #checkElements(Buffer, int, int, int)}, at the position of {@code view}. */
+  public static void checkElements(Buffer view, int length, int elementBytes) {
+    checkElements(view, view.position(), length, elementBytes);
   }
 
   public static void beginStore(Buffer buffer) {

@@ -30,6 +30,10 @@ public final class UrlCalls {
   private static final Map<String, Integer> DEFAULT_PORTS =
       Map.of("file", -1, "ftp", 21, "http", 80, "https", 443);
 
+  /** The JDK connects to a host for these too. */
+  private static final Pattern REMOTE_RESOURCE =
+      Pattern.compile("(?i)mailto:|jar:(ftp:|https?:|file://(?!/|localhost/))");
+
   private static final Pattern PROTOCOL_AND_HOST =
       Pattern.compile("(?i)\\s*(?:url:)?([a-z]+)://([^/?#]*)");
 
@@ -244,7 +248,8 @@ public final class UrlCalls {
   }
 
   private static void checkProtocol(URL url) {
-    if (DEFAULT_PORTS.containsKey(url.getProtocol())) {
+    if (DEFAULT_PORTS.containsKey(url.getProtocol())
+        || REMOTE_RESOURCE.matcher(url.toString()).lookingAt()) {
       Escapes.reportEscape("a connection to " + url);
     }
   }

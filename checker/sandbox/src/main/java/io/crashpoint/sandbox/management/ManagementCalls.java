@@ -6,6 +6,7 @@ import io.crashpoint.sandbox.runtime.Replaces;
 import io.crashpoint.sandbox.runtime.Sandbox;
 import io.crashpoint.sandbox.runtime.SandboxedProcess;
 import io.crashpoint.sandbox.runtime.SystemProperties;
+import io.crashpoint.sandbox.time.ClockCalls;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
@@ -205,7 +206,11 @@ public final class ManagementCalls {
     SandboxedProcess environment = Sandbox.getCurrent().getEnvironment();
     if (environment != null && method.getName().equals("getUptime")) {
       // A real JVM never reports 0, and libraries divide by the uptime.
-      return 1 + environment.getTimeMillis();
+      return 1 + environment.getTimeMillis() - environment.getStartTimeMillis();
+    } else if (environment != null && method.getName().equals("getStartTime")) {
+      return ClockCalls.getWallMillis(environment)
+          - environment.getWallClockOffsetMillis()
+          - (environment.getTimeMillis() - environment.getStartTimeMillis());
     }
     String property = propertiesByGetter.get(method.getName());
     return property == null

@@ -1,20 +1,24 @@
 package io.crashpoint.sandbox.rewriting;
 
 import io.crashpoint.sandbox.files.StreamCalls;
+import io.crashpoint.sandbox.files.XmlCalls;
 import io.crashpoint.sandbox.management.JdbcDrivers;
 import io.crashpoint.sandbox.random.SimulatedRandom;
+import io.crashpoint.sandbox.random.SimulatedSecureRandom;
 import io.crashpoint.sandbox.time.ClockCalls;
 import io.crashpoint.sandbox.time.DateCalls;
 import java.nio.channels.ReadableByteChannel;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
- * Supplies a clock, time, seed, reader or drivers to the calls that would otherwise use those of
- * the JVM.
+ * Supplies a clock, time, seed, random source, reader, drivers or limits to the calls that would
+ * otherwise use those of the JVM.
  */
 final class ImplicitArguments {
   private static final String CLOCK = "Ljava/time/Clock;";
@@ -23,6 +27,9 @@ final class ImplicitArguments {
 
   private static final String CHANNEL = Type.getDescriptor(ReadableByteChannel.class);
   private static final String READABLE = Type.getDescriptor(Readable.class);
+  private static final String SECURE_RANDOM = "Ljava/security/SecureRandom;";
+  private static final Pattern RANDOMIZED_CALLS =
+      Pattern.compile("javax/crypto/Cipher\\.init|java/security/Signature\\.initSign");
 
   private ImplicitArguments() {}
 
@@ -43,6 +50,29 @@ final class ImplicitArguments {
         CallRewriter.emitRuntimeCall(
             next, DateCalls.class, "setDefaultTime", parameters + ZIP_ENTRY);
         call.accept(next);
+      };
+    }
+    if (RANDOMIZED_CALLS.matcher(call.owner + '.' + call.name).matches()
+        && !parameters.contains(SECURE_RANDOM)) {
+      return next -> {
+        String source = Type.getInternalName(SimulatedSecureRandom.class);
+        next.visitTypeInsn(Opcodes.NEW, source);
+        next.visitInsn(Opcodes.DUP);
+        next.visitMethodInsn(Opcodes.INVOKESPECIAL, source, "<init>", "()V", false);
+        next.visitMethodInsn(
+            call.getOpcode(),
+            call.owner,
+            call.name,
+            call.desc.replace(")", SECURE_RANDOM + ")"),
+            false);
+      };
+    }
+    if (XmlCalls.createsParser(call.owner, call.desc)) {
+      return next -> {
+        call.accept(next);
+        next.visitInsn(Opcodes.DUP);
+        CallRewriter.emitRuntimeCall(
+            next, XmlCalls.class, "restrictAccess", "(Ljava/lang/Object;)V");
       };
     }
     if (call.owner.equals("java/sql/DriverManager")

@@ -3,6 +3,8 @@ package io.crashpoint.sandbox.rewriting;
 import io.crashpoint.sandbox.classes.ClassHierarchy;
 import io.crashpoint.sandbox.files.FileCalls;
 import io.crashpoint.sandbox.files.RealFiles;
+import io.crashpoint.sandbox.files.XmlCalls;
+import io.crashpoint.sandbox.names.NameCalls;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,10 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
-/** Calls {@link RealFiles} before each call that was not redirected and may use a real file. */
+/**
+ * Calls {@link RealFiles} before each call that was not redirected and may use a real file or
+ * service.
+ */
 final class RealFileRewriter extends CallInstrumenter {
   /**
    * Matches {@code owner.name(descriptor)} of the calls that write a real file, whatever their
@@ -48,16 +53,24 @@ final class RealFileRewriter extends CallInstrumenter {
   private static final Pattern LOGGING_CONFIGURATION =
       Pattern.compile("java/util/logging/LogManager\\.(read|update)Configuration\\(");
 
+  private static final Pattern NAMING_CALLS =
+      Pattern.compile(
+          "javax/naming/(Initial)?Context\\.[\\w<>]+\\(Ljava/(lang/String|util/Hashtable);");
+
   private final ClassHierarchy hierarchy;
   private final InterceptionPolicy policy;
   private final boolean isExempted;
 
   /**
-   * A call of {@link RealFiles}.
+   * A call of {@code method} in {@code owner}.
    *
    * @param problem says why the call is refused, and what to do instead
    */
-  private record Check(String method, String problem) {}
+  private record Check(Class<?> owner, String method, String problem) {
+    Check(String method, String problem) {
+      this(RealFiles.class, method, problem);
+    }
+  }
 
   RealFileRewriter(
       ClassVisitor next, ClassHierarchy hierarchy, InterceptionPolicy policy, boolean isExempted) {
@@ -98,6 +111,16 @@ final class RealFileRewriter extends CallInstrumenter {
       return new Check(
           "checkCall",
           ", which can open log files on the real disk; switch the logging configuration off in the adapter");
+    } else if (!isExempted && XmlCalls.readsSource(owner, call.name, call.desc)) {
+      return new Check(
+          XmlCalls.class,
+          "checkSources",
+          " with a system id, which the JDK opens on the real machine; pass a stream");
+    } else if (!isExempted && NAMING_CALLS.matcher(signature).lookingAt()) {
+      return new Check(
+          NameCalls.class,
+          "checkNamingService",
+          ", which connects to a real naming service; configure the library not to use one");
     } else if (PATH_WRITES.matcher(signature).lookingAt()
         || (!isExempted && owner.equals("java/nio/file/Files"))) {
       return new Check("checkPaths", " with a Path on the real disk" + advice);
@@ -148,10 +171,11 @@ final class RealFileRewriter extends CallInstrumenter {
 
   private static void emitCheck(Check check, MethodInsnNode call, MethodVisitor next, int[] slots) {
     Type[] types = Type.getArgumentTypes(call.desc);
-    // The last element is the receiver, if that is a File.
-    boolean hasFileReceiver =
-        call.owner.equals("java/io/File") && call.getOpcode() == Opcodes.INVOKEVIRTUAL;
-    next.visitInsn(hasFileReceiver ? Opcodes.DUP : Opcodes.ACONST_NULL);
+    // The last element is the receiver, if that is a File or a parser.
+    boolean passesReceiver =
+        (call.owner.equals("java/io/File") && call.getOpcode() == Opcodes.INVOKEVIRTUAL)
+            || (check.owner == XmlCalls.class && call.getOpcode() != Opcodes.INVOKESTATIC);
+    next.visitInsn(passesReceiver ? Opcodes.DUP : Opcodes.ACONST_NULL);
     next.visitLdcInsn(types.length + 1);
     next.visitTypeInsn(Opcodes.ANEWARRAY, "java/lang/Object");
     // receiver, array -> array, array, index, receiver -> array
@@ -170,6 +194,6 @@ final class RealFileRewriter extends CallInstrumenter {
     }
     next.visitLdcInsn("call of " + call.owner.replace('/', '.') + '.' + call.name + check.problem);
     CallRewriter.emitRuntimeCall(
-        next, RealFiles.class, check.method, "([Ljava/lang/Object;Ljava/lang/String;)V");
+        next, check.owner, check.method, "([Ljava/lang/Object;Ljava/lang/String;)V");
   }
 }

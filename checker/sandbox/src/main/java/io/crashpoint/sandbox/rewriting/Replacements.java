@@ -16,6 +16,7 @@ import io.crashpoint.sandbox.files.UrlCalls;
 import io.crashpoint.sandbox.management.EnvironmentCalls;
 import io.crashpoint.sandbox.management.FactoryCalls;
 import io.crashpoint.sandbox.management.ManagementCalls;
+import io.crashpoint.sandbox.names.InterfaceCalls;
 import io.crashpoint.sandbox.names.NameCalls;
 import io.crashpoint.sandbox.names.SimulatedUrlHandler;
 import io.crashpoint.sandbox.ordering.CollectionClasses;
@@ -53,6 +54,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.logging.LogRecord;
 import java.util.regex.Pattern;
@@ -110,12 +112,37 @@ final class Replacements {
           "java/util/concurrent/SubmissionPublisher\\.<init>\\(\\)",
           "java/util/[\\w/]+\\.parallel(Stream|Prefix)?\\(");
 
+  /**
+   * Matches the calls into the parts of the JDK that are known to stay inside the simulation,
+   * unless they are among the {@link #EXTERNAL_CALLS}. A call into any other part is an escape.
+   */
+  private static final Pattern KNOWN_CALLS =
+      compileAlternatives(
+          "java/(beans|io|lang|math|net|nio|security|sql|text|time|util)/",
+          "javax/(annotation|crypto|lang|management|naming|net|security|sql|transaction|xml)/",
+          "org/(w3c|xml)/|com/sun/(management|nio/file|org/apache|security/auth)/|jdk/(dynalink|internal|net|nio)/",
+          "sun/(misc|nio|reflect|security)/",
+          "com/sun/net/httpserver/(?!spi/)",
+          "java/rmi/server/RMISocketFactory\\.(get|set|<init>)",
+          "jdk/jfr/(?!Recording|consumer/|FlightRecorder\\.getFlightRecorder)",
+          "org/ietf/jgss/Oid\\.",
+          "java/awt/(geom/\\w+|Color|Dimension|Point|Rectangle)[.$]",
+          "[\\w/]+(Exception|Error)\\.");
+
+  private static final Set<String> JDK_PACKAGES =
+      ModuleLayer.boot().modules().stream()
+          .filter(module -> module.getName().matches("(java|jdk)\\..*"))
+          .flatMap(module -> module.getPackages().stream())
+          .collect(Collectors.toSet());
+
   /** Matches the calls that reach a real clock, random source, file, socket or process. */
   private static final Pattern EXTERNAL_CALLS =
       compileAlternatives(
           "java/util/random/RandomGenerator(\\$\\w+)?\\.(of|getDefault)",
           "java/util/random/RandomGeneratorFactory\\.(create\\(\\)|getDefault)",
           "(javax/crypto/Key|java/security/KeyPair)Generator\\.gen",
+          "java/security/AlgorithmParameterGenerator\\.gen",
+          "java/util/spi/ToolProvider\\.run",
           "java/lang/ProcessHandle\\.(of|allProcesses)",
           "java/security/SecureRandom\\.get(Instance|Seed)",
           "java/io/File\\.listRoots",
@@ -123,11 +150,9 @@ final class Replacements {
           "java/util/(zip/Zip|jar/Jar)File\\.<init>",
           "java/net/((Server|Datagram)?Socket\\.<init>|InetAddress\\.isReachable)",
           "java/net/SocketPermission\\.(implies|equals)",
-          "java/rmi/(Naming\\.|registry/LocateRegistry\\.|dgc/VMID\\.<init>)",
-          "java/rmi/server/(UnicastRemoteObject\\.(<init>|exportObject)|RMISocketFactory\\.create)",
           "javax/naming/(directory/InitialDir|ldap/InitialLdap)Context\\.<init>",
           "javax/management/remote/JMXConnector(Server)?Factory\\.",
-          "com/sun/(net/httpserver/\\w+Server\\.create|nio/sctp/\\w+\\.open)",
+          "com/sun/net/httpserver/(\\w+Server\\.create|SimpleFileServer\\.)",
           "javax/net/ssl/SSLEngine\\.(wrap|unwrap|beginHandshake)",
           "java/util/logging/SocketHandler\\.<init>",
           "java/nio/channels/(\\w*SocketChannel|DatagramChannel|Selector)\\.open",
@@ -154,7 +179,7 @@ final class Replacements {
           LocaleCalls.class,
           ManagementCalls.class,
           NameCalls.class,
-          NameCalls.Interfaces.class,
+          InterfaceCalls.class,
           SeededCollections.class,
           PathCalls.class,
           PermissionCalls.class,
@@ -184,7 +209,13 @@ final class Replacements {
   static boolean isEscape(String owner, String name, String descriptor, boolean allowsThreads) {
     String call = owner + '.' + name + descriptor;
     return EXTERNAL_CALLS.matcher(call).lookingAt()
+        || (!KNOWN_CALLS.matcher(call).lookingAt() && isJdkClass(owner))
         || (!allowsThreads && THREAD_CALLS.matcher(call).lookingAt());
+  }
+
+  private static boolean isJdkClass(String owner) {
+    return JDK_PACKAGES.contains(
+        owner.substring(0, Math.max(0, owner.lastIndexOf('/'))).replace('/', '.'));
   }
 
   /** Says how to resolve the escape of a call for which {@link #isEscape} holds. */

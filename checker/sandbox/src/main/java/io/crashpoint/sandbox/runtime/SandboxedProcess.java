@@ -18,6 +18,9 @@ public interface SandboxedProcess {
   /** Returns the monotonic clock. */
   long getTimeMillis();
 
+  /** Returns the monotonic clock at the start of this process. */
+  long getStartTimeMillis();
+
   /** Returns the sum of the jumps that the wall clock has made and the monotonic clock has not. */
   long getWallClockOffsetMillis();
 

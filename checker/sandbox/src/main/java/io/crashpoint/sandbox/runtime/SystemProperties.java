@@ -7,16 +7,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the system properties. A node changes only its {@link JdkGlobals}. Code outside a node,
- * such as the adapter's constructor, changes the JVM's properties, which are the defaults of every
- * node.
+ * such as the adapter's constructor, changes the {@link TargetProperties}.
  */
 public final class SystemProperties {
-  /** The directories of the host become the simulated root, and its locale and zone are fixed. */
+  /**
+   * The directories of the host become the simulated root. Its user, kernel, locale and zone are
+   * fixed, and its JDK has no update number.
+   */
   private static final Map<String, String> HOST_PROPERTIES =
       Map.of(
           "java.io.tmpdir",
@@ -25,6 +26,12 @@ public final class SystemProperties {
           "/",
           "user.home",
           "/",
+          "java.version",
+          Integer.toString(Runtime.version().feature()),
+          "user.name",
+          "crashpoint",
+          "os.version",
+          "6.1.0",
           "user.language",
           "en",
           "user.country",
@@ -32,46 +39,34 @@ public final class SystemProperties {
           "user.timezone",
           "UTC");
 
-  /**
-   * The properties of the JVM and the checker, whose number varies with the JDK and the command.
-   */
-  private static final Pattern VARYING_NAMES =
-      Pattern.compile(
-          "(apple|com\\.sun|crashpoint|java|jdk|jna|native|picocli|std(in|out|err)|sun|user)\\..*");
-
-  /** Those among them that every JDK has. */
-  private static final Pattern STANDARD_NAMES =
-      Pattern.compile(
-          "java\\.(class\\.(path|version)|home|library\\.path|vendor|version"
-              + "|(vm\\.)?specification\\.(name|vendor|version)|vm\\.(name|vendor|version))|user\\.name");
-
-  /**
-   * Lists the same names in every JVM, because a loop over them passes preemption points. The
-   * others can still be looked up.
-   */
+  /** A copy of the {@link TargetProperties}, in which their unlisted names can be looked up. */
   private static final class ProcessProperties extends Properties {
     private static final long serialVersionUID = 1;
-
+    private final transient Properties targetProperties;
+    private final transient Set<String> listedNames;
     private final transient Set<String> assignedNames;
 
-    ProcessProperties(Set<String> assignedNames) {
+    ProcessProperties(Properties targetProperties, Set<String> assignedNames) {
+      this.targetProperties = targetProperties;
       this.assignedNames = assignedNames;
+      SortedMap<String, String> values = new TreeMap<>(HOST_PROPERTIES);
+      targetProperties
+          .stringPropertyNames()
+          .forEach(name -> values.putIfAbsent(name, targetProperties.getProperty(name)));
+      values.forEach(this::setProperty);
+      listedNames = values.keySet();
     }
 
     @Override
     public @Nullable String getProperty(String name) {
       String value = super.getProperty(name);
-      return value == null && !isListed(name) && !assignedNames.contains(name)
-          ? System.getProperty(name)
+      return value == null && !listedNames.contains(name) && !assignedNames.contains(name)
+          ? targetProperties.getProperty(name)
           : value;
     }
   }
 
   private SystemProperties() {}
-
-  private static boolean isListed(String name) {
-    return !VARYING_NAMES.matcher(name).matches() || STANDARD_NAMES.matcher(name).matches();
-  }
 
   @Replaces(System.class)
   public static @Nullable String getProperty(String name) {
@@ -83,7 +78,7 @@ public final class SystemProperties {
     if (name.endsWith("io.netty.transport.noNative")) {
       return "true";
     }
-    String sharedValue = HOST_PROPERTIES.getOrDefault(name, System.getProperty(name));
+    String sharedValue = HOST_PROPERTIES.getOrDefault(name, TargetProperties.findValue(name));
     // Each incarnation has its own pool. With Netty's chunks of 4 or 16 MiB in place of 128 KiB, a
     // campaign exhausts direct memory, or fragments the native heap.
     if (sharedValue == null && name.endsWith("io.netty.allocator.maxOrder")) {
@@ -124,7 +119,7 @@ public final class SystemProperties {
   @Replaces(System.class)
   public static Properties getProperties() {
     if (Sandbox.getCurrent().getEnvironment() == null) {
-      return System.getProperties();
+      return TargetProperties.getCurrent();
     }
     JdkGlobals globals = JdkGlobals.getCurrent();
     if (globals.properties == null) {
@@ -136,18 +131,20 @@ public final class SystemProperties {
   @Replaces(System.class)
   public static void setProperties(@Nullable Properties properties) {
     if (Sandbox.getCurrent().getEnvironment() == null) {
-      System.setProperties(properties);
+      Properties current = TargetProperties.getCurrent();
+      if (properties != null) {
+        current.stringPropertyNames().stream()
+            .filter(name -> properties.getProperty(name) == null)
+            .forEach(current::remove);
+        properties
+            .stringPropertyNames()
+            .forEach(name -> current.setProperty(name, properties.getProperty(name)));
+      }
       return;
     }
     JdkGlobals globals = JdkGlobals.getCurrent();
-    Properties initialProperties = new ProcessProperties(globals.assignedPropertyNames);
-    SortedMap<String, String> values = new TreeMap<>(HOST_PROPERTIES);
-    for (String name : System.getProperties().stringPropertyNames()) {
-      if (isListed(name)) {
-        values.putIfAbsent(name, System.getProperty(name));
-      }
-    }
-    values.forEach(initialProperties::setProperty);
+    Properties initialProperties =
+        new ProcessProperties(TargetProperties.getCurrent(), globals.assignedPropertyNames);
     globals.initialProperties = initialProperties;
     globals.properties = properties == null ? (Properties) initialProperties.clone() : properties;
   }

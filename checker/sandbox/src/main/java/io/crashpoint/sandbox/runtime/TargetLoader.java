@@ -1,9 +1,10 @@
 package io.crashpoint.sandbox.runtime;
 
+import io.crashpoint.sandbox.loops.ClassSharing;
 import java.util.Map;
 
 /** Marks the class loader of a target, which tells its stack frames from those of the checker. */
-public interface TargetLoader {
+public interface TargetLoader extends ClassSharing {
   /**
    * Returns the binary name of the class that stands for {@code className} in a threaded target.
    */
@@ -24,10 +25,4 @@ public interface TargetLoader {
 
   /** Returns, by type, what the target has registered for its whole JVM. All runs share the map. */
   Map<Class<?>, Object> getRegistrations();
-
-  /**
-   * Returns whether the incarnations of a threaded target share the static fields of {@code
-   * className}.
-   */
-  boolean isSharedClass(String className);
 }

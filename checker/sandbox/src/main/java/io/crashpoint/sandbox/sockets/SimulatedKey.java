@@ -75,9 +75,16 @@ final class SimulatedKey extends AbstractSelectionKey {
     polledOperations = interestOperations;
   }
 
-  /** Returns the operations of the current selection that are ready now. */
+  /**
+   * Returns whether the kernel ends the current selection, even if this key was cancelled since.
+   */
+  boolean hasEvent() {
+    return (polledOperations & channel.getReadyOperations()) != 0;
+  }
+
+  /** Returns the operations of the current selection that are ready now, and still of interest. */
   int pollOperations() {
-    return isValid() ? polledOperations & channel.getReadyOperations() : 0;
+    return isValid() ? polledOperations & interestOperations & channel.getReadyOperations() : 0;
   }
 
   /**
@@ -98,7 +105,7 @@ final class SimulatedKey extends AbstractSelectionKey {
   }
 
   private void handleChange() {
-    if (pollOperations() != 0) {
+    if (hasEvent()) {
       selector.wakeSelectingThread();
     }
   }

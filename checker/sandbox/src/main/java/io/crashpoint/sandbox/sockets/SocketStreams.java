@@ -90,9 +90,7 @@ final class SocketStreams {
       return channel.readBytes(destination, timeoutMillis);
     }
     boolean ready =
-        connection
-            .getEndpoint()
-            .waitUntil(() -> connection.isReady(SelectionKey.OP_READ), timeoutMillis, false);
+        connection.waitInSocket(() -> connection.isReady(SelectionKey.OP_READ), timeoutMillis);
     requireOpen();
     if (!ready) {
       throw new SocketTimeoutException("Read timed out");
@@ -116,7 +114,7 @@ final class SocketStreams {
     try {
       connection.writeAllBytes(
           condition -> {
-            connection.getEndpoint().waitUntil(condition, 0, false);
+            connection.waitInSocket(condition, 0);
             requireOpen();
           },
           source);

@@ -32,6 +32,11 @@ public interface TcpLinks {
     return 128 << 10;
   }
 
+  /** Returns the virtual time in which the hosts' clocks advance by {@code clockMicros}. */
+  default long convertDuration(long clockMicros) {
+    return clockMicros;
+  }
+
   default long getMaxRetransmissionMicros() {
     return 120_000_000;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * that an ended thread or a finished task of a pool never released.
  */
 final class Deadlocks {
-  /** A cycle that an interrupt could break must last this long. */
+  /** A wait that an interrupt or a release by any thread could end must last this long. */
   private static final long CONFIRMATION_MICROS = 10_000_000;
 
   /**
@@ -82,13 +82,17 @@ final class Deadlocks {
   private boolean isLockAbandoned(
       ScheduledThread owner, ScheduledThread waiter, Map<ScheduledThread, Boolean> idleByOwner) {
     if (owner.isStartedByLibrary && owner.body == null) {
-      // A synchronizer of the library may allow another thread to release it.
-      return waiter.blocker != null
-          && !Sandbox.isTargetClass(waiter.blocker.getClass())
-          && scheduler.captureStacks(List.of(waiter));
+      return !canBeReleasedByAnyThread(waiter) && scheduler.captureStacks(List.of(waiter));
     }
-    return idleByOwner.computeIfAbsent(owner, this::isIdleWorker)
+    return (!canBeReleasedByAnyThread(waiter)
+            || waiter.waitStartMicros <= host.getNowMicros() - CONFIRMATION_MICROS)
+        && idleByOwner.computeIfAbsent(owner, this::isIdleWorker)
         && scheduler.captureStacks(List.of(waiter));
+  }
+
+  /** A synchronizer of the library may allow another thread than its owner to release it. */
+  private static boolean canBeReleasedByAnyThread(ScheduledThread waiter) {
+    return waiter.blocker != null && Sandbox.isTargetClass(waiter.blocker.getClass());
   }
 
   private boolean isIdleWorker(ScheduledThread owner) {
@@ -113,7 +117,10 @@ final class Deadlocks {
     }
     if (!scheduler.captureStacks(cycle)
         || !cycle.equals(findCycle(thread))
-        || (!hasLasted && cycle.stream().anyMatch(member -> member.waitsInterruptibly))) {
+        || (!hasLasted
+            && cycle.stream()
+                .anyMatch(
+                    member -> member.waitsInterruptibly || canBeReleasedByAnyThread(member)))) {
       host.scheduleAt(
           host.getNowMicros() + CONFIRMATION_MICROS, () -> confirmCycle(thread, waitCount, true));
     } else {

@@ -1,11 +1,13 @@
 package io.crashpoint.simulator.fake;
 
+import io.crashpoint.simulator.fake.prometheus.OwnCursor;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -87,6 +89,24 @@ public final class LoopingLibrary {
   public static void countInJdk(Path directory) {
     PrimitiveIterator.OfLong counts = LongStream.range(1, Long.MAX_VALUE).iterator();
     while (counts.nextLong() > 0) {}
+  }
+
+  public static void countInDirectBuffer(Path directory) {
+    LongBuffer counts = ByteBuffer.allocateDirect(4096).asLongBuffer();
+    while (counts.put(300, counts.get(300) + 1).get(300) > 0) {}
+  }
+
+  public static void countInSharedField(Path directory) {
+    while (SharedCounts.incrementField()) {}
+  }
+
+  public static void countInSharedAtomic(Path directory) {
+    while (SharedCounts.incrementAtomic()) {}
+  }
+
+  public static void countInOwnMetric(Path directory) {
+    OwnCursor cursor = new OwnCursor();
+    while (cursor.advancePosition()) {}
   }
 
   public static void countInWeakMap(Path directory) {

@@ -48,9 +48,13 @@ abstract class ConnectedNodes {
   Socket server;
 
   void connectNodes(String yaml) {
+    connectNodes(TARGET, yaml);
+  }
+
+  void connectNodes(LoadedTarget target, String yaml) {
     context =
         RunContext.create(
-            TARGET, FakeRuns.createScenario("steps: [settle]\n" + yaml), new PagePool(0));
+            target, FakeRuns.createScenario("steps: [settle]\n" + yaml), new PagePool(0));
     recorder = new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
     cluster = new Cluster(context, recorder);
     group = cluster.addFirstGroup();

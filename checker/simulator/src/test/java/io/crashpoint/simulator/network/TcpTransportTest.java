@@ -12,6 +12,8 @@ import io.crashpoint.scenario.step.Trigger;
 import io.crashpoint.simulator.cluster.ClusterNode;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.node.Incarnation;
+import io.crashpoint.target.ForwardingTarget;
+import io.crashpoint.target.Target;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -164,6 +166,26 @@ class TcpTransportTest extends ConnectedNodes {
     advanceSeconds(25);
 
     assertFailure(read, "Connection timed out");
+  }
+
+  @Test
+  void keepaliveAndConnectTimeoutFollowTheTimeScale() throws IOException {
+    Target fastTarget =
+        new ForwardingTarget(TARGET.getTarget()) {
+          @Override
+          public int getTimeScale() {
+            return 100;
+          }
+        };
+    connectNodes(TARGET.withTarget(fastTarget), "");
+    client.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, 900).setKeepAlive(true);
+    CompletableFuture<?> read = readByte(nodeA, client);
+    crashNode(nodeB, FaultKind.POWER_LOSS);
+    CompletableFuture<?> connect = startCall(nodeA, ConnectedNodes::connectToB);
+    advanceSeconds(20);
+
+    assertFailure(read, "Connection timed out");
+    assertFailure(connect, "Connection timed out");
   }
 
   @Test

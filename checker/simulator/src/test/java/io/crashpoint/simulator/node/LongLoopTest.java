@@ -10,6 +10,8 @@ import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.LoopingLibrary;
+import io.crashpoint.simulator.fake.SharedCounts;
+import io.crashpoint.simulator.fake.prometheus.OwnCursor;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
@@ -57,6 +59,7 @@ class LongLoopTest {
     "none, countInLocal",
     "none, countInJdk",
     "executors, awaitDeadline",
+    "none, countInDirectBuffer",
     "none, countInWeakMap",
     "none, countBehindSoftReference",
     "none, countInBothHalves",
@@ -75,6 +78,24 @@ class LongLoopTest {
         .as("%s: %s", program, outcome.message())
         .isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(outcome.message()).contains("LoopingLibrary." + program, "threads.loop_budget");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"countInSharedField", "countInSharedAtomic", "countInOwnMetric"})
+  void loopThatAdvancesOutsideTheComparedStateIsInconclusive(String program) {
+    LoadedTarget target =
+        FakeRuns.loadTarget(
+            "threads=executors\nsharedClasses=" + SharedCounts.class.getName(),
+            List.of(LoopingLibrary.class, SharedCounts.class, OwnCursor.class));
+    FakeTarget adapter = new FakeTarget(environment -> callProgram(target, program, environment));
+
+    RunOutcome outcome =
+        Simulation.runScenario(
+            target.withTarget(adapter),
+            FakeRuns.createScenario(SMALL_BUDGET + "steps: [settle, {write: 5}]"),
+            RunListener.NONE);
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   @Test

@@ -18,10 +18,12 @@ import io.crashpoint.triage.finding.ReplayMismatchException;
 import io.crashpoint.triage.probe.BoundedReplay;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -216,10 +218,19 @@ public final class Attributor {
     }
     // The newest effect is dropped first: keeping it also keeps earlier ones, or makes up for them,
     // as a snapshot does for lost entries.
+    // The origins know only the last file of each path, so the writes of replaced ones stay first.
+    Map<String, LostEffect> lastWritesByPath = new HashMap<>();
+    kept.stream()
+        .filter(effect -> effect.operation() == null)
+        .forEach(effect -> lastWritesByPath.put(effect.path(), effect));
     kept.sort(
         Comparator.comparingLong(
             effect ->
                 Optional.ofNullable(history.getOrigins().findOrigin(checkpoint, effect))
+                    .filter(
+                        origin ->
+                            effect.operation() != null
+                                || effect.equals(lastWritesByPath.get(effect.path())))
                     .map(NodeAction::getEventIndex)
                     .orElse(-1L)));
     // An effect whose loss only hides the symptom stays in the trials, but is no cause.

@@ -1,4 +1,4 @@
-package io.crashpoint.sandbox.loops;
+package io.crashpoint.sandbox.memory;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -7,7 +7,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reads an instance field of any class, also in a package that the JDK does not open. */
-final class FieldReader {
+public final class FieldReader {
   private interface Getter {
     @Nullable Object getValue(Object object) throws ReflectiveOperationException;
   }
@@ -19,7 +19,7 @@ final class FieldReader {
   }
 
   /** Returns no reader for a field of one of the JDK's records or lambdas. */
-  static Optional<FieldReader> createReader(Field field) {
+  public static Optional<FieldReader> createReader(Field field) {
     Class<?> owner = field.getDeclaringClass();
     if (field.trySetAccessible()) {
       return Optional.of(new FieldReader(field::get));
@@ -34,10 +34,8 @@ final class FieldReader {
     String methodName =
         "get" + typeName.substring(0, 1).toUpperCase(Locale.ROOT) + typeName.substring(1);
     try {
-      Class<?> unsafeClass = Class.forName("sun.misc.Unsafe");
-      Field instance = unsafeClass.getDeclaredField("theUnsafe");
-      instance.setAccessible(true);
-      Object unsafe = instance.get(null);
+      Object unsafe = UnsafeAccess.getUnsafe();
+      Class<?> unsafeClass = unsafe.getClass();
       Object offset = unsafeClass.getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
       Method method = unsafeClass.getMethod(methodName, Object.class, long.class);
       return object -> method.invoke(unsafe, object, offset);
@@ -46,7 +44,7 @@ final class FieldReader {
     }
   }
 
-  @Nullable Object readValue(Object object) {
+  public @Nullable Object readValue(Object object) {
     try {
       return getter.getValue(object);
     } catch (ReflectiveOperationException exception) {

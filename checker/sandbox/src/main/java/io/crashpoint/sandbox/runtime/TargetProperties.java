@@ -1,0 +1,138 @@
+package io.crashpoint.sandbox.runtime;
+
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The system properties of one loaded target, which are the defaults of its nodes. They list the
+ * same names in every JVM, because a loop over them passes preemption points: those that every JDK
+ * has, the library's {@code -D} options, and those that the target has set. The others can still be
+ * looked up.
+ *
+ * <p>A change also reaches the JVM's properties, for the JDK and for unmodified classes. No other
+ * target sees it there.
+ */
+public final class TargetProperties extends Properties {
+  private static final long serialVersionUID = 1;
+
+  private static final Pattern STANDARD_NAMES =
+      Pattern.compile(
+          "java\\.(class\\.(path|version)|home|library\\.path|vendor"
+              + "|(vm\\.)?specification\\.(name|vendor|version)|vm\\.(name|vendor|version))"
+              + "|(file|line|path)\\.separator|file\\.encoding|os\\.(arch|name)");
+
+  /** These configure the JDK or Crashpoint, and some hold the password of a proxy or key store. */
+  private static final Pattern HOST_OPTION =
+      Pattern.compile(
+          "-D(socks|(crashpoint|java|javax|jdk|sun|com\\.sun|https?|ftp|file|user|stdout|stderr)\\.)");
+
+  /** A build tool or an IDE passes these to its test JVM, with values that differ between runs. */
+  private static final Pattern TOOL_PROPERTY =
+      Pattern.compile("(org\\.gradle|surefire|maven|idea|junit|kotlinx)\\.");
+
+  /** The values that the JVM's properties had before any target changed them. */
+  private static final Map<String, Optional<String>> ORIGINAL_VALUES = new ConcurrentHashMap<>();
+
+  private final transient Set<String> removedNames = ConcurrentHashMap.newKeySet();
+
+  private TargetProperties() {
+    Stream.concat(
+            System.getProperties().stringPropertyNames().stream()
+                .filter(STANDARD_NAMES.asMatchPredicate()),
+            readLibraryOptions().keySet().stream().filter(name -> !isToolProperty(name)))
+        .forEach(
+            name ->
+                Optional.ofNullable(getJvmValue(name)).ifPresent(value -> super.put(name, value)));
+  }
+
+  /** Returns the value of each {@code -D} option that may configure the library, by its name. */
+  public static SortedMap<String, String> readLibraryOptions() {
+    SortedMap<String, String> properties = new TreeMap<>();
+    for (String option : ManagementFactory.getRuntimeMXBean().getInputArguments()) {
+      if (option.startsWith("-D") && !HOST_OPTION.matcher(option).lookingAt()) {
+        String[] parts = option.substring("-D".length()).split("=", 2);
+        properties.put(parts[0], parts.length == 1 ? "" : parts[1]);
+      }
+    }
+    return properties;
+  }
+
+  public static boolean isToolProperty(String name) {
+    return TOOL_PROPERTY.matcher(name).lookingAt();
+  }
+
+  /** Returns the JVM's value of {@code name}, without the changes of any target. */
+  public static @Nullable String getJvmValue(String name) {
+    // A change records the original before it writes, so this order cannot miss it.
+    String value = System.getProperty(name);
+    return ORIGINAL_VALUES.getOrDefault(name, Optional.ofNullable(value)).orElse(null);
+  }
+
+  /** Returns the properties of the calling target. */
+  static Properties getCurrent() {
+    return Sandbox.findTargetLoader() instanceof TargetLoader loader
+        ? (Properties)
+            loader
+                .getRegistrations()
+                .computeIfAbsent(TargetProperties.class, unused -> new TargetProperties())
+        : new TargetProperties();
+  }
+
+  /** Like a lookup in {@link #getCurrent}, which most targets never need to create. */
+  static @Nullable String findValue(String name) {
+    return Sandbox.findTargetLoader() instanceof TargetLoader loader
+            && loader.getRegistrations().get(TargetProperties.class)
+                instanceof Properties properties
+        ? properties.getProperty(name)
+        : getJvmValue(name);
+  }
+
+  @Override
+  public @Nullable String getProperty(String name) {
+    String value = super.getProperty(name);
+    return value != null || removedNames.contains(name) ? value : getJvmValue(name);
+  }
+
+  @Override
+  public synchronized @Nullable Object put(Object key, Object value) {
+    if (!(key instanceof String name && value instanceof String text)) {
+      return super.put(key, value);
+    }
+    String previous = saveOriginal(name);
+    System.setProperty(name, text);
+    super.put(name, text);
+    return previous;
+  }
+
+  @Override
+  public synchronized void putAll(Map<?, ?> entries) {
+    entries.forEach(this::put);
+  }
+
+  @Override
+  public synchronized @Nullable Object remove(Object key) {
+    if (!(key instanceof String name)) {
+      return super.remove(key);
+    }
+    String previous = saveOriginal(name);
+    System.clearProperty(name);
+    removedNames.add(name);
+    super.remove(name);
+    return previous;
+  }
+
+  /** Returns the value that this target has for {@code name}. */
+  private @Nullable String saveOriginal(String name) {
+    ORIGINAL_VALUES.computeIfAbsent(name, unused -> Optional.ofNullable(System.getProperty(name)));
+    return getProperty(name);
+  }
+}

@@ -1,0 +1,125 @@
+package io.crashpoint.sandbox;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The JDK gives a node nothing of the real machine, of another node or of another target. */
+class JdkLeakTest {
+  private static LoadedTarget target;
+
+  @BeforeAll
+  static void loadTarget(@TempDir Path home) throws Exception {
+    target = LoadedTarget.load(FixtureBundle.createBundle(home, ThreadMode.SIMULATED));
+  }
+
+  @AfterAll
+  static void closeTarget() {
+    target.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "parseByName, DocumentBuilder.parse with a system id",
+    "parseSourceByName, XMLReader.parse with a system id",
+    "parseExternalType, an XML document refers to a file or host",
+    "ignoreFailedExternalType, an XML document refers to a file or host",
+    "streamExternalType, an XML document refers to a file or host",
+    "openRemoteJar, a connection to jar:http://node.invalid",
+    "lookUpRemoteName, connects to a real naming service",
+    "createUniqueId, call of java.rmi.server.UID.<init>"
+  })
+  void reportsEscape(String methodName, String expected) {
+    assertThatThrownBy(() -> runProgram(1, methodName))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining(expected);
+  }
+
+  @Test
+  void parsesExternalTypeThatTheTargetResolves() {
+    assertThat(runProgram(1, "resolveExternalType")).isEqualTo("text");
+  }
+
+  @Test
+  void cipherDrawsFromTheNodesRandomSource() {
+    assertThat(runProgram(1, "drawNonce"))
+        .isEqualTo(runProgram(1, "drawNonce"))
+        .isNotEqualTo(runProgram(2, "drawNonce"));
+  }
+
+  @Test
+  void uptimeCountsFromTheStartOfTheProcess() {
+    FixtureNode node = new FixtureNode(1);
+    node.setNowMicros(1_500_000);
+
+    assertThat(node.callMethod(target, "LeakingLibrary.getUptime")).isEqualTo(501L);
+  }
+
+  @Test
+  void textOfAnObjectHasNoAddressOrIdentityHashCode() {
+    Object texts = runProgram(1, "formatObjects");
+
+    assertThat(texts).isEqualTo(runProgram(1, "formatObjects"));
+    assertThat(texts.toString())
+        .contains("LeakingLibrary$$Lambda@", "java.lang.Object@", "[I@")
+        .doesNotContain("0x");
+  }
+
+  @Test
+  void numbersHaveTheDigitsOfJava19() {
+    assertThat(runProgram(1, "formatNumbers", 1.8e12f, 2e23))
+        .isEqualTo(List.of("1.8E12 2.0E23", "1.8E12", "2.0E23", "2.0E23"));
+  }
+
+  /** A trace that holds it cannot replay on another release of Java. */
+  @Test
+  void javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug() {
+    assertThat(runProgram(1, "getJavaVersion"))
+        .isEqualTo(Integer.toString(Runtime.version().feature()));
+  }
+
+  @Test
+  void eachNodePublishesOnItsOwnPool() {
+    for (int seed = 1; seed <= 2; seed++) {
+      assertThat(runProgram(seed, "publishItem")).isEqualTo(List.of(7));
+    }
+  }
+
+  @Test
+  void waitForAMutexIsADeadlockOnlyIfNoThreadReleasesIt() {
+    assertThat(runProgram(1, "acquireMutexTwice", true)).isEqualTo("acquired");
+    assertThatThrownBy(() -> runProgram(1, "acquireMutexTwice", false))
+        .hasMessageContaining("deadlock");
+  }
+
+  @Test
+  void propertyThatAnAdapterSetsReachesOnlyItsOwnNodes(@TempDir Path home) throws Throwable {
+    try (LoadedTarget first = LoadedTarget.load(FixtureBundle.createBundle(home.resolve("first")));
+        LoadedTarget second =
+            LoadedTarget.load(FixtureBundle.createBundle(home.resolve("second")))) {
+      FixtureBundle.callMethod(first, "LeakingLibrary.setProperty", "true");
+      FixtureBundle.callMethod(second, "LeakingLibrary.setProperty", "false");
+
+      assertThat(new FixtureNode(1).callMethod(first, "LeakingLibrary.readProperty"))
+          .isEqualTo("true true");
+      assertThat(new FixtureNode(1).callMethod(second, "LeakingLibrary.readProperty"))
+          .isEqualTo("false true");
+      assertThat(runProgram(1, "readProperty")).isEqualTo("null false");
+    } finally {
+      System.clearProperty("fixture.sync");
+    }
+  }
+
+  private static Object runProgram(long seed, String methodName, Object... arguments) {
+    return new FixtureNode(seed).callMethod(target, "LeakingLibrary." + methodName, arguments);
+  }
+}
