@@ -29,18 +29,25 @@ final class ClassPathBundle implements AutoCloseable {
   private final TargetBundle bundle;
 
   ClassPathBundle(CrashpointTarget annotation, Class<?> testClass) {
+    List<Path> classPath = ClassPaths.listEntries(testClass);
+    List<Path> libraryClasses =
+        Arrays.stream(annotation.library()).map(ClassPaths::locateClass).toList();
     List<Path> library =
-        Arrays.stream(annotation.library()).map(ClassPaths::locateClass).distinct().toList();
+        Stream.concat(
+                libraryClasses.stream(),
+                libraryClasses.stream()
+                    .map(ClassPathBundle::locateResources)
+                    .filter(classPath::contains))
+            .distinct()
+            .toList();
     // A module may declare its workload only in module-info.class.
     List<? extends Class<?>> workloads =
         ServiceLoader.load(Workload.class, testClass.getClassLoader()).stream()
             .map(ServiceLoader.Provider::type)
             .toList();
     List<Path> otherEntries =
-        Stream.concat(
-                ClassPaths.listEntries(testClass).stream(),
-                Stream.of(ClassPaths.locateClass(testClass)))
-            .filter(path -> !library.contains(path))
+        Stream.concat(classPath.stream(), Stream.of(ClassPaths.locateClass(testClass)))
+            .filter(path -> !libraryClasses.contains(path))
             .distinct()
             .toList();
     Path adapter = ClassPaths.locateClass(annotation.adapter());
@@ -54,11 +61,13 @@ final class ClassPathBundle implements AutoCloseable {
                     .flatMap(ClassPathBundle::listHierarchy)
                     .map(ClassPaths::locateClass))
             .flatMap(entries -> entries)
-            .filter(path -> path.equals(adapter) || !library.contains(path))
+            .filter(path -> path.equals(adapter) || !libraryClasses.contains(path))
             .distinct()
             .toList();
     List<Path> dependencies =
-        otherEntries.stream().filter(path -> !adapterEntries.contains(path)).toList();
+        otherEntries.stream()
+            .filter(path -> !adapterEntries.contains(path) && !library.contains(path))
+            .toList();
     Path services =
         writeJar(
             output -> {
@@ -78,6 +87,14 @@ final class ClassPathBundle implements AutoCloseable {
         new TargetBundle(
                 annotation.adapter().getName(), adapterJars, List.of(), packJars(dependencies))
             .withLibraryJars(packJars(library));
+  }
+
+  /**
+   * Returns where Gradle or IntelliJ IDEA keeps the resources of the class directory {@code entry}.
+   */
+  private static Path locateResources(Path entry) {
+    String path = entry.toString().replace(File.separatorChar, '/');
+    return Path.of(path.replaceFirst("/classes(/\\w+(/\\w+))?$", "/resources$2"));
   }
 
   /**
@@ -139,7 +156,7 @@ final class ClassPathBundle implements AutoCloseable {
     return writeJar(
         output -> {
           try (Stream<Path> files = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+            for (Path file : files.skip(1).filter(Files::exists).toList()) {
               copyEntry(output, entry, file);
             }
           }
@@ -148,9 +165,12 @@ final class ClassPathBundle implements AutoCloseable {
 
   private static void copyEntry(ZipOutputStream output, Path directory, Path file)
       throws IOException {
-    output.putNextEntry(
-        new ZipEntry(directory.relativize(file).toString().replace(File.separatorChar, '/')));
-    Files.copy(file, output);
+    String name = directory.relativize(file).toString().replace(File.separatorChar, '/');
+    // A lookup of a directory of resources needs its entry.
+    output.putNextEntry(new ZipEntry(Files.isDirectory(file) ? name + "/" : name));
+    if (Files.isRegularFile(file)) {
+      Files.copy(file, output);
+    }
   }
 
   private static void writeServiceEntry(

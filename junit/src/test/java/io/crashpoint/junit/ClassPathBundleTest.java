@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.Workloads;
 import io.crashpoint.target.workload.Workload;
+import io.crashpoint.targets.raft.RaftTarget;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -51,20 +52,59 @@ class ClassPathBundleTest {
             new ClassPathBundle(
                 GateTest.class.getAnnotation(CrashpointTarget.class),
                 loader.loadClass(className))) {
-      List<String> entryNames = new ArrayList<>();
-      for (Path jar : classPath.getBundle().adapterJars()) {
-        try (ZipFile file = new ZipFile(jar.toFile())) {
-          file.stream().forEach(entry -> entryNames.add(entry.getName()));
-        }
-      }
-
-      assertThat(entryNames)
+      assertThat(listEntryNames(classPath.getBundle().adapterJars()))
           .contains(
+              "com/example/bank/",
               "com/example/bank/BankWorkload.class",
               "META-INF/crashpoint/environment.properties",
               "io/crashpoint/targets/raft/RaftTarget.class")
           .doesNotContain("io/crashpoint/target/ForwardingTarget.class");
     }
+  }
+
+  @Test
+  void resourcesOfTheLibraryBelongToItsBuild() throws Exception {
+    Path classes = Files.createDirectories(directory.resolve("build/classes/java/main"));
+    Path resources = Files.createDirectories(directory.resolve("build/resources/main"));
+    Files.writeString(resources.resolve("store.properties"), "sync=false");
+    Path source =
+        Files.writeString(
+            directory.resolve("Store.java"),
+            "@%s(adapter = %s.class, library = Store.class) public class Store {}"
+                .formatted(CrashpointTarget.class.getName(), RaftTarget.class.getName()));
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-d",
+                    classes.toString(),
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    source.toString()))
+        .isZero();
+    URL[] urls = {classes.toUri().toURL(), resources.toUri().toURL()};
+    try (URLClassLoader loader = new URLClassLoader(urls);
+        ClassPathBundle classPath =
+            new ClassPathBundle(
+                loader.loadClass("Store").getAnnotation(CrashpointTarget.class),
+                loader.loadClass("Store"))) {
+      assertThat(listEntryNames(classPath.getBundle().libraryJars())).contains("store.properties");
+      assertThat(listEntryNames(classPath.getBundle().dependencyJars()))
+          .doesNotContain("store.properties");
+    }
+  }
+
+  private static List<String> listEntryNames(List<Path> jars) throws IOException {
+    List<String> entryNames = new ArrayList<>();
+    for (Path jar : jars) {
+      try (ZipFile file = new ZipFile(jar.toFile())) {
+        file.stream().forEach(entry -> entryNames.add(entry.getName()));
+      }
+    }
+    return entryNames;
   }
 
   @Test

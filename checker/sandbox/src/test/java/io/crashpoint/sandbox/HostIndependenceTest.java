@@ -3,7 +3,10 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.memory.UnsafeAccess;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -40,6 +43,17 @@ class HostIndependenceTest {
     } finally {
       Locale.setDefault(locale);
       TimeZone.setDefault(zone);
+    }
+  }
+
+  @Test
+  void defaultCharsetIsUtf8WhileTargetIsLoaded() throws Exception {
+    Charset charset = Charset.defaultCharset();
+    UnsafeAccess.setStaticField(Charset.class, "defaultCharset", StandardCharsets.US_ASCII);
+    try {
+      assertThat(runProgram(FixtureBundle.createBundle(home), "countEncodedBytes")).isEqualTo(2);
+    } finally {
+      UnsafeAccess.setStaticField(Charset.class, "defaultCharset", charset);
     }
   }
 

@@ -215,6 +215,28 @@ class TargetBundleTest {
   }
 
   @Test
+  void ignoresTheClassPathOfAManifest() throws IOException {
+    Files.writeString(
+        Files.createDirectories(home.resolve("conf")).resolve("store.properties"), "sync=false");
+    Path jar =
+        FixtureBundle.writeJar(
+            home.resolve("with space.jar"),
+            Map.of(
+                "META-INF/MANIFEST.MF",
+                "Class-Path: conf/\r\n".getBytes(StandardCharsets.UTF_8),
+                "own.properties",
+                new byte[0]),
+            0);
+
+    try (LoadedTarget target =
+        LoadedTarget.load(bundle.withLibraryJars(List.of(jar, bundle.libraryJars().get(0))))) {
+      assertThat(target.getClassLoader().getResource("own.properties")).isNotNull();
+      assertThat(target.getClassLoader().getResource("store.properties")).isNull();
+      assertThat(target.getClassLoader().resources("store.properties")).isEmpty();
+    }
+  }
+
+  @Test
   void prefersTheDeclarationsOfTheAdapterToThoseOfTheLibrary() throws IOException {
     Path declarations =
         FixtureBundle.writeJar(

@@ -14,6 +14,27 @@ public final class UnsafeAccess {
     return instance.get(null);
   }
 
+  /**
+   * Assigns {@code value} to the static field {@code name} of the initialized class {@code owner}.
+   */
+  public static void setStaticField(Class<?> owner, String name, Object value) {
+    try {
+      Object unsafe = getUnsafe();
+      Field field = owner.getDeclaredField(name);
+      Object base =
+          unsafe.getClass().getMethod("staticFieldBase", Field.class).invoke(unsafe, field);
+      Object offset =
+          unsafe.getClass().getMethod("staticFieldOffset", Field.class).invoke(unsafe, field);
+      unsafe
+          .getClass()
+          .getMethod("putObjectVolatile", Object.class, long.class, Object.class)
+          .invoke(unsafe, base, offset, value);
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError(
+          "cannot set " + name + " of " + owner + " through sun.misc.Unsafe", exception);
+    }
+  }
+
   /** Returns an instance of {@code type} on which no constructor has run. */
   public static <T> T allocateInstance(Class<T> type) {
     try {

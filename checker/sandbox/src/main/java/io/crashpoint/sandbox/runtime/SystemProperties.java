@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SystemProperties {
   /**
-   * The directories of the host become the simulated root. Its user, kernel, locale and zone are
-   * fixed, and its JDK has no update number.
+   * The directories of the host become the simulated root. Its user, kernel, charset, locale and
+   * zone are fixed, and its JDK has no update number.
    */
   private static final Map<String, String> HOST_PROPERTIES =
       Map.of(
@@ -28,6 +28,8 @@ public final class SystemProperties {
           "/",
           "java.version",
           Integer.toString(Runtime.version().feature()),
+          "file.encoding",
+          "UTF-8",
           "user.name",
           "crashpoint",
           "os.version",

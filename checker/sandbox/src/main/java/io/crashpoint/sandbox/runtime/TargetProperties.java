@@ -28,7 +28,7 @@ public final class TargetProperties extends Properties {
       Pattern.compile(
           "java\\.(class\\.(path|version)|home|library\\.path|vendor"
               + "|(vm\\.)?specification\\.(name|vendor|version)|vm\\.(name|vendor|version))"
-              + "|(file|line|path)\\.separator|file\\.encoding|os\\.(arch|name)");
+              + "|(file|line|path)\\.separator|os\\.(arch|name)");
 
   /** These configure the JDK or Crashpoint, and some hold the password of a proxy or key store. */
   private static final Pattern HOST_OPTION =
