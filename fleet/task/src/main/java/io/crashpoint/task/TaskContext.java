@@ -38,6 +38,11 @@ public interface TaskContext {
     return Duration.ZERO;
   }
 
+  /** Returns whether an earlier attempt at the task has started, as on a worker that was lost. */
+  default boolean isRepeatedAttempt() {
+    return false;
+  }
+
   /** Called once before each run of a search; returns false if the task should end instead. */
   default boolean requestNextRun() {
     return !isStopRequested();

@@ -51,7 +51,7 @@ final class TaskDeadline {
 
   /** The findings of a rerun must still be shrunk, so it ends with the runs of the search. */
   boolean isRerunOverdue() {
-    return isPast(raisedTimeLimit.plus(RUN_TIMEOUT));
+    return !context.isRepeatedAttempt() && isPast(raisedTimeLimit.plus(RUN_TIMEOUT));
   }
 
   /** Returns whether a finding should be reported as far as it has been shrunk. */
@@ -63,11 +63,12 @@ final class TaskDeadline {
   /**
    * Returns whether the task should give up even the replays that its result needs. A task that
    * starts too late to keep the deadline has waited for a thread or an included file, and may
-   * finish.
+   * finish. So may a repeated attempt, since a worker's failure must not change the verdict.
    */
   boolean isReplayOverdue() {
     Duration endTime = raisedTimeLimit.plus(REPLAY_TIMEOUT);
-    return taskStartTime.compareTo(endTime.plus(MIN_REPLAY_DURATION.dividedBy(2))) < 0
+    return !context.isRepeatedAttempt()
+        && taskStartTime.compareTo(endTime.plus(MIN_REPLAY_DURATION.dividedBy(2))) < 0
         && isPast(selectLater(endTime, taskStartTime.plus(MIN_REPLAY_DURATION)));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.task.TaskContext;
 import java.time.Duration;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -12,6 +13,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TaskDeadlineTest {
   private static final class ManualClock implements TaskContext {
     long seconds;
+    boolean repeated;
+
+    @Override
+    public boolean isRepeatedAttempt() {
+      return repeated;
+    }
 
     @Override
     public Duration getCampaignTime() {
@@ -62,5 +69,16 @@ class TaskDeadlineTest {
       long limitSeconds, long startSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, startSeconds, TaskDeadline::isReplayOverdue))
         .isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  void repeatedAttemptFinishesItsReplays() {
+    ManualClock clock = new ManualClock();
+    clock.repeated = true;
+    clock.seconds = 1_080;
+    TaskDeadline deadline = new TaskDeadline(Duration.ofSeconds(1_000).toNanos(), clock);
+    clock.seconds = 2_000;
+    assertThat(deadline.isReplayOverdue()).isFalse();
+    assertThat(deadline.isRerunOverdue()).isFalse();
   }
 }

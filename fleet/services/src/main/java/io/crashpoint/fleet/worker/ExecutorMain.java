@@ -241,6 +241,11 @@ public final class ExecutorMain {
     }
 
     @Override
+    public boolean isRepeatedAttempt() {
+      return lease.attempt() > 1;
+    }
+
+    @Override
     public List<FailedStep> listFailedSteps() {
       return lease.failedSteps();
     }
