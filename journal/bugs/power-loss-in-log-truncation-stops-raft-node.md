@@ -19,6 +19,8 @@ The file then has zeros before intact records, which recovery takes as proof of 
 A segment that loses synced records is always replaced by a copy, as it already was for a cut below its sealed size. The format is unchanged.
 Recovery still cuts a torn batch in place: no record after that cut can prove a sync, or recovery would have stopped.
 
+A directory that 0.4.0 or 0.5.0 left in that state opens again. Recovery accepts zeros that reach from the acknowledged index to the end of a 4 KiB block, since no later record was acknowledged.
+
 Cutting at the block boundary first was rejected. The sectors of one block can persist separately, so zeros could still precede an intact record.
 
 ## Cost
