@@ -4,6 +4,7 @@ import static io.crashpoint.cli.ScriptRuns.runScript;
 import static io.crashpoint.cli.WorkloadExample.assertPass;
 import static io.crashpoint.cli.WorkloadExample.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.model.Rule;
@@ -106,6 +107,14 @@ class RestoredClusterIT {
             Launcher.buildMutant("check-examples/export-creates-marker-file")),
         Rule.BACKUP_TOOL_FAILED,
         "by a create");
+  }
+
+  @Test
+  void fileOfABackupPathIsAnErrorAndNoViolation() {
+    Path library = Launcher.buildMutant("check-examples/restore-opens-backup-as-file");
+
+    assertThatThrownBy(() -> runScript("steps: [{write: 5}, back_up, restore]", library))
+        .hasMessageContaining("Path.toFile of /backup");
   }
 
   @Test

@@ -7,11 +7,13 @@ import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.setting.TrafficSettings;
 import io.crashpoint.simulator.workload.PaddingIndex;
+import java.util.Collections;
 
 /** The heap that one run of a campaign may need, which limits how many execute at once. */
 public record HeapEstimate(long runBytes) {
   private static final long BYTES_PER_SNAPSHOT_BYTE = 20;
   private static final long VALUES_PER_RUN = 500;
+  private static final long CHUNKS_PER_REPLICA = 2;
   private static final long BASE_BYTES = 64 << 20;
 
   /** See journal/bugs/heap-estimate-ignores-operations.md for the measurement. */
@@ -39,7 +41,34 @@ public record HeapEstimate(long runBytes) {
     }
     return new HeapEstimate(
         Math.max(BASE_BYTES, BYTES_PER_OPERATION * getMaxOperationCount(config))
-            + BYTES_PER_SNAPSHOT_BYTE * storedBytes);
+            + BYTES_PER_SNAPSHOT_BYTE * storedBytes
+            + estimateChunkBytes(config));
+  }
+
+  /** Throws {@link ConfigException} unless the chunks of all replicas fit in {@code heapBytes}. */
+  public static void checkGroupCount(CampaignConfig config, long heapBytes) {
+    long chunkBytes = estimateChunkBytes(config);
+    if (chunkBytes > heapBytes) {
+      throw new ConfigException(
+          "cluster.groups with this snapshot.chunk_bytes needs a heap of %1$s MiB, but this JVM has %2$s MiB; lower either setting, or give the JVM -Xmx%1$sm"
+              .formatted((estimateRun(config).runBytes >> 20) + 1, heapBytes >> 20));
+    }
+  }
+
+  /** The estimate for snapshots includes the chunk buffers of the first group. */
+  private static long estimateChunkBytes(CampaignConfig config) {
+    long maxBytes = 0;
+    for (var profile : config.profiles()) {
+      long chunkBytes =
+          Math.min(
+              Collections.max(profile.getChoices(ClusterSettings.SNAPSHOT_CHUNK_BYTES)),
+              Collections.max(profile.getChoices(ClusterSettings.SNAPSHOT_BYTES)));
+      long replicaCount =
+          (Collections.max(profile.getChoices(ClusterSettings.GROUPS)) - 1)
+              * Collections.max(profile.getChoices(ClusterSettings.VOTERS));
+      maxBytes = Math.max(maxBytes, CHUNKS_PER_REPLICA * replicaCount * chunkBytes);
+    }
+    return maxBytes;
   }
 
   /** Throws {@link ConfigException} unless one run's operations fit in {@code heapBytes}. */

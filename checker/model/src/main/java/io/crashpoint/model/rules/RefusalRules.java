@@ -33,7 +33,8 @@ public final class RefusalRules {
     int refusalCount;
     long appliedIndex;
     long refusedCallId;
-    Event.@Nullable WriteAcknowledged acknowledgement;
+    boolean acknowledged;
+    long acknowledgedCallId;
 
     /**
      * An entry with the hash, whose leader can have received its command only by a recorded call.
@@ -42,7 +43,7 @@ public final class RefusalRules {
 
     boolean isRefused() {
       return refusalCount >= Math.max(1, callCount)
-          && (acknowledgement == null || acknowledgement.callId() == refusedCallId);
+          && (!acknowledged || acknowledgedCallId == refusedCallId);
     }
   }
 
@@ -79,7 +80,9 @@ public final class RefusalRules {
 
   private void recordOrigin(NodeState node, Event event) {
     if (event instanceof Event.WriteAcknowledged write) {
-      getCalls(write.commandHash()).acknowledgement = write;
+      Calls calls = getCalls(write.commandHash());
+      calls.acknowledged = true;
+      calls.acknowledgedCallId = write.callId();
     } else if (event instanceof Event.MessageSent sent
         && sent.message().kind() == Message.Kind.OTHER) {
       sentForwardIds.add(sent.messageId());

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 /** Checks a trace against the protocol model, one event at a time. Not thread-safe. */
 public final class TraceValidator implements EventSink {
   private final Model model;
-  private final RefusalRules refusals = new RefusalRules();
+  private RefusalRules refusals = new RefusalRules();
   private final ClientHistoryRules clientHistory;
   private final @Nullable NodeState[] nodes = new NodeState[NodeSet.MAX_NODE_COUNT];
   private final List<Violation> violations;
@@ -263,6 +263,11 @@ public final class TraceValidator implements EventSink {
                     && other.cause().equals(violation.cause()))) {
       violations.add(violation);
     }
+  }
+
+  /** Frees the record of each command, in a pass that will give only its coverage. */
+  void discardCalls() {
+    refusals = new RefusalRules();
   }
 
   History getHistory() {

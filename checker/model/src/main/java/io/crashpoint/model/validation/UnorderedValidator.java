@@ -76,18 +76,20 @@ public final class UnorderedValidator {
         return firstPass.finishTrace();
       }
     }
+
     TraceSource restored = source;
     if (manifest.orderedMessageIds() && restorer.hasIntervals()) {
       source.readEvents(restorer::recordReceipt);
       restored = sink -> source.readEvents(restorer.createRestoringSink(sink));
     }
-    TraceValidator lastPass;
+    TraceValidator lastPass = firstPass;
     Model model;
     long factCount;
     do {
       history.propagateFacts();
       factCount = history.countFacts();
       model = createModel(manifest, history);
+      lastPass.discardCalls();
       lastPass = checkEvents(model, restored);
     } while (lastPass.getFirstViolation() == null && history.countFacts() != factCount);
     if (manifest.profile().claimLevel() == ClaimLevel.LOG) {

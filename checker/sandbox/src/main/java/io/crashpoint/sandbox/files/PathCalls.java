@@ -92,6 +92,18 @@ public final class PathCalls {
 
   @Replaces(Path.class)
   public static File toFile(Path path) {
+    FileSystem fileSystem = path.getFileSystem();
+    if (fileSystem instanceof DiskFileSystem
+        && !fileSystem.equals(FORWARDING_FILE_SYSTEM)
+        && !fileSystem.equals(getDefault())) {
+      // The caller may need only the name, so this matters only if the run does not pass.
+      Sandbox.getCurrent()
+          .getRunState()
+          .recordDeniedAccess(
+              "Path.toFile of "
+                  + path
+                  + ", which is on another disk than that of the process; use java.nio.file.Files");
+    }
     return new File(path.toString());
   }
 

@@ -113,7 +113,7 @@ public final class RunState {
     return hashSeed;
   }
 
-  void recordDeniedAccess(String description) {
+  public void recordDeniedAccess(String description) {
     deniedAccess = Objects.requireNonNullElse(deniedAccess, description);
   }
 

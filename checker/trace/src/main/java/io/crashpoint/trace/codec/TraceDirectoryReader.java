@@ -37,8 +37,14 @@ public final class TraceDirectoryReader {
       Pattern.compile(
           "manifest\\.json(\\.[0-9a-f-]{36})?|[A-Z]\\.incarnation(\\.[0-9]+\\.tmp)?|\\.DS_Store");
 
-  /** A trace of at most this many events, about 30 MB in memory, is parsed only once. */
-  private static final int MAX_CACHED_RECORD_COUNT = 250_000;
+  /**
+   * A trace of at most this many events is parsed only once. They take 30 MB, or a sixteenth of the
+   * heap.
+   */
+  private static final long MAX_CACHED_RECORD_COUNT =
+      Math.min(250_000, Runtime.getRuntime().maxMemory() / 2048);
+
+  private boolean cacheable = true;
 
   private @Nullable List<TraceRecord> cachedRecords;
   private final TraceManifest manifest;
@@ -84,15 +90,18 @@ public final class TraceDirectoryReader {
         TraceRecord record = reader.getRecord();
         advancePosition(positions, record, reader::formatLocation);
         record.sendTo(sink);
-        if (records.size() <= MAX_CACHED_RECORD_COUNT) {
+        cacheable &= records.size() < MAX_CACHED_RECORD_COUNT;
+        if (cacheable) {
           records.add(record);
+        } else {
+          records.clear();
         }
         advanceReader(queue, reader);
       }
     } finally {
       closeReaders();
     }
-    cachedRecords = records.size() <= MAX_CACHED_RECORD_COUNT ? records : null;
+    cachedRecords = cacheable ? records : null;
   }
 
   /**
