@@ -61,6 +61,19 @@ class DurableWorkloadIT {
     assertPass(runSteps(target, steps, FIX, CLOSE_FLUSHES_ONE_STORE));
   }
 
+  /** A chunk boundary separates the header's hash from the payload, and both come from any peer. */
+  @Test
+  void passesSnapshotThatIsDownloadedFromSeveralNodes() throws IOException {
+    String script =
+        """
+        cluster: {voters: 5, spares: 0}, snapshot: {bytes: 1KB, chunk_bytes: 80, interval: 25},
+        library: {snapshots_from_followers: true},
+        steps: [{write: 2}, {isolate: E}, {write: 60}, {wait: 1s}, {heal: E}, {catch_up: E}]
+        """;
+
+    assertPass(EXAMPLE.runScript(directory, "microraft", script, FIX));
+  }
+
   @Test
   void reportsStoreThatAppliesCommandTwice() throws IOException {
     Edit noSkip =

@@ -140,12 +140,17 @@ class RatisIT {
   }
 
   @ParameterizedTest
-  @CsvSource({"'A, B, C, D', PASS", "'A, B, D', INCONCLUSIVE"})
-  void checksOnlyAMajorityOfEveryRequestedVoterSet(String voters, Verdict expectedVerdict) {
+  @CsvSource({
+    "'A, B, C, D', committed, PASS",
+    "'A, B, D', committed, PASS",
+    "'A, B, D', requested, INCONCLUSIVE"
+  })
+  void checksOnlyAMajorityOfEveryRequestedVoterSet(
+      String voters, String stage, Verdict expectedVerdict) {
     String script =
-        "steps: [{elect: A}, {write: 1}, {change_voters: [%s]}, {isolate: A}, {settle_majority: A}]";
+        "steps: [{elect: A}, {write: 1}, {change_voters: {to: [%s], until: %s}}, {isolate: A}, {settle_majority: A}]";
 
-    assertThat(ScriptRuns.runScript(BUILD, script.formatted(voters)).verdict())
+    assertThat(ScriptRuns.runScript(BUILD, script.formatted(voters, stage)).verdict())
         .isEqualTo(expectedVerdict);
   }
 

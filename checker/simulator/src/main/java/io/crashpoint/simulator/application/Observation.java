@@ -67,10 +67,6 @@ public sealed interface Observation {
   /**
    * The library gives a snapshot through {@code coveredIndex} to a state at the lower {@code
    * appliedIndex}. The restore may discard the flushed state first.
-   *
-   * @param flushedDiskId the disk that was flushed for the snapshot, or {@link
-   *     WorkloadObligation#NO_DISK_ID}
    */
-  record RestoreStarted(long coveredIndex, long appliedIndex, long flushedDiskId)
-      implements Observation {}
+  record RestoreStarted(long coveredIndex, long appliedIndex) implements Observation {}
 }

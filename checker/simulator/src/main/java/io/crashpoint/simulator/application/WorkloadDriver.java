@@ -23,15 +23,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gives one {@link WorkloadState} the commands and snapshots that it does not include yet, and
  * observes it after each. Only the writing of a captured state overlaps another call.
  *
- * <p>A snapshot is three longs and the state's own bytes: the applied index, the index through
- * which the log may be compacted, and the id of the disk that was flushed.
+ * <p>A snapshot is two longs and the state's own bytes: the applied index, and the index through
+ * which the log may be compacted. Nothing in it names its node, since a library may download the
+ * parts of one snapshot from several.
  */
 public final class WorkloadDriver implements AttachedState {
   private static final String CHECKPOINT_DIRECTORY = KEY + "-checkpoints";
@@ -45,7 +45,6 @@ public final class WorkloadDriver implements AttachedState {
   private final List<PendingQuery> pendingQueries = new ArrayList<>();
   private final Consumer<Observation> observer;
   private final Consumer<Throwable> failureHandler;
-  private final LongSupplier diskId;
   private final RepeatedQueries repeatedQueries = new RepeatedQueries();
 
   /** Null before the state is open, and after it has failed. */
@@ -60,13 +59,10 @@ public final class WorkloadDriver implements AttachedState {
    * Creates a driver without a state.
    *
    * @param failureHandler must end the incarnation, because a library could hide a throw
-   * @param diskId see {@link WorkloadObligation#diskId}
    */
-  public WorkloadDriver(
-      Consumer<Observation> observer, Consumer<Throwable> failureHandler, LongSupplier diskId) {
+  public WorkloadDriver(Consumer<Observation> observer, Consumer<Throwable> failureHandler) {
     this.observer = observer;
     this.failureHandler = failureHandler;
-    this.diskId = diskId;
   }
 
   /** Returns whether {@code path}, relative to a replica's directory, belongs to its workload. */
@@ -163,16 +159,13 @@ public final class WorkloadDriver implements AttachedState {
     void captureState(WorkloadState current, long minimumIndex) throws IOException {
       long appliedIndex = current.getAppliedIndex();
       coveredIndex = appliedIndex;
-      long flushedDiskId = WorkloadObligation.NO_DISK_ID;
       if (current instanceof DurableState durable) {
         coveredIndex = flushState(durable, appliedIndex, minimumIndex);
-        flushedDiskId = diskId.getAsLong();
         observer.accept(new Observation.FlushCompleted(coveredIndex));
       }
       DataOutputStream header = new DataOutputStream(payload);
       header.writeLong(appliedIndex);
       header.writeLong(coveredIndex);
-      header.writeLong(flushedDiskId);
       captured = checkpoints == null ? current.captureState() : checkpoints.createCheckpoint();
     }
 
@@ -209,13 +202,11 @@ public final class WorkloadDriver implements AttachedState {
           DataInputStream header = new DataInputStream(snapshot);
           long index = header.readLong();
           long coveredIndex = header.readLong();
-          long flushedDiskId = header.readLong();
           long appliedIndex = current.getAppliedIndex();
           if (appliedIndex >= coveredIndex) {
             return;
           }
-          observer.accept(
-              new Observation.RestoreStarted(coveredIndex, appliedIndex, flushedDiskId));
+          observer.accept(new Observation.RestoreStarted(coveredIndex, appliedIndex));
           if (checkpoints == null) {
             current.restoreSnapshot(index, snapshot);
           } else {

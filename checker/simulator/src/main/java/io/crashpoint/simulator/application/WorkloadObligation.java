@@ -14,18 +14,19 @@ import org.jspecify.annotations.Nullable;
  * flushed, because the log may no longer hold those commands.
  *
  * @param history it grows until the run ends; null if the state is not judged
- * @param diskId identifies the disk among all of the run; a replacement has another id
+ * @param highestFlushedIndex the highest index of any flush on this disk. A state that needs a
+ *     snapshot at or below it has lost that flush
  * @param flushedIndex that of the last flush on this disk; 0 if a restore has begun since
  */
-public record WorkloadObligation(@Nullable ReplayHistory history, long diskId, long flushedIndex) {
-  public static final long NO_DISK_ID = -1;
+public record WorkloadObligation(
+    @Nullable ReplayHistory history, long highestFlushedIndex, long flushedIndex) {
 
   /** That of a run without a workload, or with damaged data, which no workload claims to detect. */
-  public static final WorkloadObligation NONE = new WorkloadObligation(null, NO_DISK_ID, 0);
+  public static final WorkloadObligation NONE = new WorkloadObligation(null, 0, 0);
 
   /** Returns what remains once a restore has begun. The library then holds that snapshot. */
   public WorkloadObligation withoutFlush() {
-    return new WorkloadObligation(history, diskId, 0);
+    return new WorkloadObligation(history, highestFlushedIndex, 0);
   }
 
   /** Returns how {@code observation} breaks this obligation, or null. */
@@ -39,7 +40,8 @@ public record WorkloadObligation(@Nullable ReplayHistory history, long diskId, l
               && state.appliedIndex() < flushedIndex
           ? describeLostFlush(state.appliedIndex(), flushedIndex)
           : difference;
-    } else if (observation instanceof RestoreStarted restore && restore.flushedDiskId() == diskId) {
+    } else if (observation instanceof RestoreStarted restore
+        && restore.coveredIndex() <= highestFlushedIndex) {
       return describeLostFlush(restore.appliedIndex(), restore.coveredIndex());
     } else if (observation instanceof InvariantViolated violated) {
       return WorkloadProblem.createFailedAssertion("an invariant of the state", violated.error());

@@ -180,8 +180,7 @@ final class GroupMember implements ReplicaHost {
     group.getWorkloadMonitor().observeWorkload(node, observation);
   }
 
-  @Override
-  public long getDiskId() {
+  long getDiskId() {
     return node.getDiskId() + ((long) deletionCount << Integer.SIZE);
   }
 

@@ -1,7 +1,6 @@
 package io.crashpoint.simulator.node;
 
 import io.crashpoint.simulator.application.Observation;
-import io.crashpoint.simulator.application.WorkloadObligation;
 import io.crashpoint.target.StateMachineCall;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -21,9 +20,4 @@ public interface ReplicaHost {
 
   /** Sees the state of the target's workload after an operation. */
   default void observeWorkload(Observation observation) {}
-
-  /** Returns the id that a durable workload state's snapshots carry, to tell the local ones. */
-  default long getDiskId() {
-    return WorkloadObligation.NO_DISK_ID;
-  }
 }

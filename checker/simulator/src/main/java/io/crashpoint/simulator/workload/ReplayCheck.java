@@ -45,6 +45,7 @@ public final class ReplayCheck implements WorkloadMonitor {
   private final ReplayHistory history = new ReplayHistory();
   private final NavigableMap<Long, CommandGiven> commandsByIndex = new TreeMap<>();
   private final Map<Long, Long> flushedIndexesByDiskId = new HashMap<>();
+  private final Map<Long, Long> highestFlushedIndexesByDiskId = new HashMap<>();
   private final Queue<PendingCheck> pendingChecks = new ArrayDeque<>();
   private final ReferenceInstance reference;
 
@@ -77,7 +78,10 @@ public final class ReplayCheck implements WorkloadMonitor {
   public WorkloadObligation getObligation(ClusterNode node) {
     long diskId = group.getDiskId(node);
     return isEnabled()
-        ? new WorkloadObligation(history, diskId, flushedIndexesByDiskId.getOrDefault(diskId, 0L))
+        ? new WorkloadObligation(
+            history,
+            highestFlushedIndexesByDiskId.getOrDefault(diskId, 0L),
+            flushedIndexesByDiskId.getOrDefault(diskId, 0L))
         : WorkloadObligation.NONE;
   }
 
@@ -85,6 +89,7 @@ public final class ReplayCheck implements WorkloadMonitor {
   public void observeWorkload(ClusterNode node, Observation observation) {
     if (observation instanceof Observation.FlushCompleted flush) {
       flushedIndexesByDiskId.put(group.getDiskId(node), flush.index());
+      highestFlushedIndexesByDiskId.merge(group.getDiskId(node), flush.index(), Math::max);
     } else if (observation instanceof Observation.GoalsReached goals) {
       recordGoals(goals.names());
     } else if (observation instanceof Observation.SnapshotWritten snapshot) {

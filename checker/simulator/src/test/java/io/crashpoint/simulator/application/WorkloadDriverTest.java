@@ -110,29 +110,29 @@ class WorkloadDriverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, true", "2, false"})
-  void restoreOfDurableStateIsViolationOnlyOnTheFlushedDisk(long diskId, boolean isViolation)
-      throws IOException {
-    WorkloadDriver sender = createDriver(new DurableSum(), 1);
+  @CsvSource({"5, true", "4, false", "0, false"})
+  void restoreOfDurableStateIsViolationOnlyOnTheFlushedDisk(
+      long highestFlushedIndex, boolean isViolation) throws IOException {
+    WorkloadDriver sender = createDriver(new DurableSum());
     sender.applyCommand(5, 1, new byte[] {50});
     InputStream snapshot =
         sender.captureSnapshot(WorkloadDriver.APPLIED_INDEX).writer().get().openStream();
     Sum state = new DurableSum();
 
-    createDriver(state, diskId).restoreSnapshot(snapshot);
+    createDriver(state).restoreSnapshot(snapshot);
 
     assertThat(state.total).isEqualTo(50);
-    WorkloadObligation obligation = new WorkloadObligation(new ReplayHistory(), diskId, 0);
+    WorkloadObligation obligation =
+        new WorkloadObligation(new ReplayHistory(), highestFlushedIndex, 0);
     assertThat(observations)
         .filteredOn(Observation.RestoreStarted.class::isInstance)
         .singleElement()
         .matches(restore -> (obligation.findProblem(restore) != null) == isViolation);
   }
 
-  /** An untracked disk is not the flushed one, although neither has an id. */
   @Test
   void restoreOnUntrackedDiskIsNoViolation() {
-    Observation restore = new Observation.RestoreStarted(5, 0, WorkloadObligation.NO_DISK_ID);
+    Observation restore = new Observation.RestoreStarted(5, 0);
 
     assertThat(WorkloadObligation.NONE.findProblem(restore)).isNull();
   }
@@ -152,7 +152,7 @@ class WorkloadDriverTest {
         return Map.of("shard", new StoreDigest(Math.max(4, getAppliedIndex()), 0));
       }
     }
-    WorkloadDriver driver = createDriver(new ShardedSum(), 0);
+    WorkloadDriver driver = createDriver(new ShardedSum());
     observations.clear();
 
     List.of(3, 4, 5).forEach(index -> driver.applyCommand(index, index, new byte[] {1}));
@@ -231,7 +231,7 @@ class WorkloadDriverTest {
             calls.add("close");
           }
         };
-    driver.set(createDriver(state, 0));
+    driver.set(createDriver(state));
 
     driver.get().captureSnapshot(WorkloadDriver.APPLIED_INDEX).writer().get();
 
@@ -240,7 +240,7 @@ class WorkloadDriverTest {
 
   @Test
   void captureAfterCloseIsFailure() throws IOException {
-    WorkloadDriver driver = createDriver(new Sum(), 0);
+    WorkloadDriver driver = createDriver(new Sum());
     driver.closeState();
 
     driver.captureSnapshot(WorkloadDriver.APPLIED_INDEX);
@@ -288,14 +288,14 @@ class WorkloadDriverTest {
     assertThat(failures).singleElement().isInstanceOf(AssertionError.class);
   }
 
-  private WorkloadDriver createDriver(Sum state, long diskId) throws IOException {
-    WorkloadDriver driver = new WorkloadDriver(observations::add, failures::add, () -> diskId);
+  private WorkloadDriver createDriver(Sum state) throws IOException {
+    WorkloadDriver driver = new WorkloadDriver(observations::add, failures::add);
     driver.openState(state, directory, path -> {});
     return driver;
   }
 
   private KeyValueStateMachine createStateMachine(Sum state) throws IOException {
-    return new KeyValueStateMachine(1_000, event -> {}, createDriver(state, 0), call -> {});
+    return new KeyValueStateMachine(1_000, event -> {}, createDriver(state), call -> {});
   }
 
   private static void applyCommand(KeyValueStateMachine stateMachine, long index, int amount) {
