@@ -36,7 +36,7 @@ It also tells the fleet that a probe or a replay advances, which only their star
 | A search | The run is an error. A late result of an earlier attempt still adds its findings |
 | A refinement | The finding stays as briefly shrunk, without an error |
 | A first shrinking, or a confirmation | An error names the violation's seed. Reporting an unconfirmed finding would break the promise that each one replays |
-| A repetition | An error |
+| A repetition | The check is inconclusive. Each task repeats one run, so that all threads share them |
 | A rerun | A failed check, and the finding stays in the baseline. Reruns start at half of an open-ended limit, so that they seldom reach it |
 | A comparison, or a search of the old build | The finding is undecided |
 

@@ -9,7 +9,10 @@ final class ExitStatus {
   static final int BAD_INPUT = 2;
   static final int UNDECIDED = 3;
 
-  /** No violation counts, but the result is no pass: findings are muted, or events are missing. */
+  /**
+   * No violation counts, but the result is no pass: findings are muted or pre-existing, or events
+   * are missing.
+   */
   static final int QUALIFIED_PASS = 4;
 
   /** Only the launcher sees it: see {@link JvmRestart}. */

@@ -42,6 +42,7 @@ import io.crashpoint.trace.codec.TraceManifest;
 import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.FindingId;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -66,6 +67,9 @@ import picocli.CommandLine.Spec;
         "%nExit status without --bisect: 0 pass, 1 violation, 2 bad usage or input, 3 inconclusive or error.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class ReplayCommand implements Callable<Integer> {
+  /** In the units of {@code RunStatistics.getWork}; about five seconds. */
+  private static final long LONG_RUN_WORK = 5_000_000;
+
   @Spec private CommandSpec specification;
   @Mixin private TargetOptions targetOptions;
 
@@ -201,14 +205,7 @@ final class ReplayCommand implements Callable<Integer> {
               ? config.finding().getOrDefault("build", buildId).equals(buildId)
               : factory.isSameBuild(token);
       if (!sameBuild) {
-        specification
-            .commandLine()
-            .getErr()
-            .println(
-                "note: this was recorded with another build of the target, so the trace may differ"
-                    + (config.finding().isEmpty()
-                        ? ", and a pass tests no finding; replay the finding's file for that"
-                        : buildHint));
+        printOtherBuildNote(config, buildHint);
       }
       long chunkCount = scenario.settings().getSnapshotChunkCount();
       scenario = resizeSnapshots(scenario, build);
@@ -222,6 +219,7 @@ final class ReplayCommand implements Callable<Integer> {
         return printStoppedRun(build, scenario, untilEvent);
       }
       Evidence evidence = runScenario(build, scenario);
+      printNotes(config, isFile && sameBuild, evidence.outcome());
       FindingRerun.Recurrence recurrence =
           isFile && inconclusiveReason == null ? findRecurrence(build, config, evidence) : null;
       if (recurrence != null) {
@@ -255,6 +253,36 @@ final class ReplayCommand implements Callable<Integer> {
                       build, config.finding().get("id"), evidence, outcome, sameBuild, later)
                   : formatText(build, evidence, outcome, command, later));
       return ExitStatus.convertVerdict(outcome.verdict());
+    }
+  }
+
+  private void printOtherBuildNote(CampaignConfig config, String buildHint) {
+    specification
+        .commandLine()
+        .getErr()
+        .println(
+            "note: this was recorded with another build of the target, so the trace may differ"
+                + (config.finding().isEmpty()
+                    ? ", and a pass tests no finding; replay the finding's file for that"
+                    : buildHint));
+  }
+
+  private void printNotes(CampaignConfig config, boolean isRecordedBuild, RunOutcome outcome) {
+    PrintWriter errors = specification.commandLine().getErr();
+    String recorded = config.finding().get("trace_digest");
+    if (isRecordedBuild
+        && snapshotBytes == null
+        && recorded != null
+        && !recorded.equals(RunResult.formatDigest(outcome.traceDigest()))) {
+      errors.println(
+          "note: this build gave the trace digest "
+              + recorded
+              + " when the file was recorded; since then the file, the release of Crashpoint, a -D option or a JDK property that the library reads has changed");
+    }
+    Violation violation = outcome.violation();
+    if (violation != null && outcome.statistics().getWork() > LONG_RUN_WORK) {
+      errors.println(
+          "note: the run breaks " + violation.rule().getId() + "; replaying it to find the cause");
     }
   }
 

@@ -318,6 +318,9 @@ class GateIT {
         .contains("--fail-fast");
     assertThat(runGate(jar, "absent.jar").assertStatus(2).errors())
         .contains("the old build: jar absent.jar does not exist");
+    assertThat(runGate(jar, "raft/").assertStatus(2).errors())
+        .as("a name with a separator is a path, and not the bundled target")
+        .contains("the old build: jar raft does not exist");
     assertThat(runGate(jar, "microraft").assertStatus(2).errors())
         .contains("contains no class of target 'raft'");
     assertThat(

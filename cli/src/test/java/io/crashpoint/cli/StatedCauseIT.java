@@ -82,4 +82,22 @@ class StatedCauseIT {
         .assertStatus(1)
         .output();
   }
+
+  @Test
+  void aFailedSyncIsNoMissingSync() throws IOException {
+    String output =
+        replayScript(
+            "torn-tail-treated-as-fatal",
+            """
+            scenario_seed: 145367563311273
+            disk: {model: process}
+            steps: [settle]
+            addressed_faults:
+              - {node: A, phase: follower, role: log/N.log, call: data-sync, occurrence: 1, kind: eio}
+            """);
+
+    assertThat(output)
+        .contains("right after the failed data-sync of log/N.log")
+        .doesNotContain("unsynced-write");
+  }
 }

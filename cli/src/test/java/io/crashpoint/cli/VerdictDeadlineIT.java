@@ -169,4 +169,18 @@ class VerdictDeadlineIT {
     assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
     assertThat(result.terminalReport()).contains("its rerun did not end within --time-limit");
   }
+
+  @Test
+  void aRepetitionThatOutlastsTheDeadlineIsNoDifference() throws Exception {
+    host.outcomeMapper =
+        outcome -> {
+          startClock(LIMIT, Duration.ofMinutes(2));
+          return List.of(outcome);
+        };
+
+    FleetCampaign.Result result = runCampaign("steps: [{write: 1}]");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.terminalReport()).contains("did not end in time").doesNotContain("differed");
+  }
 }

@@ -236,6 +236,14 @@ public final class StateReports {
                   + " differed: "
                   + differences.get(0)));
     }
+    if (state.getOverdueRepetitionCount() > 0) {
+      return Optional.of(
+          new Check(
+              "determinism",
+              Verdict.INCONCLUSIVE,
+              Formats.formatCount(state.getOverdueRepetitionCount(), "repetition")
+                  + " did not end in time; raise --time-limit, or lower require.repeated_runs"));
+    }
     int runCount = state.getMainSearch().getTotals().listSampledRuns().size();
     return runCount == 0 || state.hasFailedFast()
         ? Optional.empty()

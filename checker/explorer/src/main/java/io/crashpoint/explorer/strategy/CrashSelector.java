@@ -7,6 +7,7 @@ import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.trace.Digests;
+import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
 import io.crashpoint.triage.probe.OptionalTrial;
@@ -33,6 +34,14 @@ final class CrashSelector {
   /** The run that lists the first crashes recovers them on one thread, so their size is bounded. */
   private static final long MAX_COMPARED_DISK_BYTES = 16 << 20;
 
+  /**
+   * Bounds the time and memory of one selection, which grow quadratically with a run's writes. A
+   * crash costs {@link #CRASH_COST}, and one for each recovered entry.
+   */
+  private static final long MAX_COST = 1_000_000;
+
+  private static final long CRASH_COST = 50;
+
   /** One {@code property} of a crash, together with the state that is recovered from it. */
   private record StateProperty(long stateHash, Object property) {}
 
@@ -45,6 +54,7 @@ final class CrashSelector {
   record FirstCrashes(List<CorpusCandidate> selected, List<CorpusCandidate> omitted) {}
 
   private final CrashRecoverer recoverer;
+  private long cost;
 
   CrashSelector(CrashRecoverer recoverer) {
     this.recoverer = recoverer;
@@ -109,11 +119,21 @@ final class CrashSelector {
     return new FirstCrashes(listCandidates(crashes, selected), listCandidates(crashes, omitted));
   }
 
-  /** Returns false if the recovery ends in an error, which the crash's own run must then report. */
+  /**
+   * Returns false if only the crash's own run can judge it: beyond the budget, or after an error.
+   */
   private boolean addRecovery(ProbedCrash crash, CrashKey key, List<RecoveredCrash> recovered) {
-    return OptionalTrial.runTrial(() -> recoverer.recoverCrash(crash, key))
-        .map(recovered::add)
-        .isPresent();
+    RecoveredCrash result =
+        cost >= MAX_COST
+            ? null
+            : OptionalTrial.runTrial(() -> recoverer.recoverCrash(crash, key)).orElse(null);
+    if (result == null) {
+      return false;
+    }
+    RecoveredState state = result.recovery().state();
+    cost += CRASH_COST + (state == null ? 0 : state.entries().size());
+    recovered.add(result);
+    return true;
   }
 
   /** The call decides the state of the peers and of the network at the crash. */

@@ -374,4 +374,16 @@ class FirstCrashSelectionTest {
                 .anyMatch(run -> run.classKey() == CorpusCandidate.FULL_AUDIT.classHash()))
         .isEqualTo(!blocking);
   }
+
+  @Test
+  void aLongRunRecoversOnlyItsFirstCrashesAlone() {
+    RunResult listing =
+        executeFirstRun(
+            createExecutor(
+                CORRECT,
+                "runs: 100000\nsweep: {nodes: B}\nsnapshot: {interval: 0}\ntraffic: {clients: 1}\nsteps: [{elect: A}, {write: 1200}]"));
+
+    assertThat(listing.crashPoints().recoveries()).isBetween(100L, 4_000L);
+    assertThat(listing.corpusCandidates()).as("the others all get a run").hasSizeGreaterThan(2_400);
+  }
 }

@@ -20,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -136,6 +135,12 @@ public final class Attributor {
               outcome.statistics().getEventCount() - 1));
     }
     ViolationContext context = recording == null ? null : recording.findContext(violation);
+    if (context == null && violation.rule() == Rule.RESOURCE_LEAK) {
+      // No crash repairs a leak, and the checkpoints of its many files would take minutes.
+      context = new ViolationContext(target, violation);
+      ReplayMismatchException.checkReplay(
+          outcome, Simulation.runScenario(target, scenario, context));
+    }
     if (context != null
         && !context.isViolatedInRecovery()
         && !violation.cause().equals("stalled")) {
@@ -148,15 +153,7 @@ public final class Attributor {
         recorded == null
             ? replayRun(target, scenario, violation)
             : new Attributor(target, scenario, violation, recorded, outcome);
-    long digest = attributor.outcome.traceDigest();
-    if (digest != outcome.traceDigest()) {
-      throw new ReplayMismatchException(
-          "a run that broke %s had trace digest %s, and its replay %s"
-              .formatted(
-                  violation.rule().getId(),
-                  HexFormat.of().toHexDigits(outcome.traceDigest()),
-                  HexFormat.of().toHexDigits(digest)));
-    }
+    ReplayMismatchException.checkReplay(outcome, attributor.outcome);
     Optional<Violation> restartFailure = attributor.history.getRestartFailures().findFailure();
     if (violation.cause().equals("stalled") && restartFailure.isPresent()) {
       attributor = replayRun(target, scenario, restartFailure.get());
@@ -373,10 +370,14 @@ public final class Attributor {
     if (call != null
         && action.equals(first.ioError())
         && action.isCall(CallKind.SYNC, CallKind.DATA_SYNC)) {
-      // A failed sync discards writes as a power loss does.
+      // A failed sync discards writes as a power loss does, but may leave a disk that none can.
+      FaultEffect powerLoss = FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL);
+      if (trials.findPowerLossSymptom(checkpoints.get(start - 1), powerLoss) == null) {
+        return List.of(createBuilder().createWindow(first, action, firstSymptom, false));
+      }
       return explainLoss(
           start - 1,
-          FaultEffect.create(FaultKind.POWER_LOSS, Loss.ALL),
+          powerLoss,
           new LostEffect(null, call.path(), 0),
           first.firstWrites().get(call.path()));
     }

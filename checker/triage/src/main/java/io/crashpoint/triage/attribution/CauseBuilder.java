@@ -119,7 +119,10 @@ final class CauseBuilder {
                 : ""),
         "A " + crash + " after the " + action.formatKey(),
         "A %s right after the %s leaves a disk whose recovery breaks %s."
-            .formatted(crash, action.getName(), getRuleId(symptom)),
+            .formatted(
+                crash,
+                (action.equals(start.ioError()) ? "failed " : "") + action.getName(),
+                getRuleId(symptom)),
         repair);
   }
 
