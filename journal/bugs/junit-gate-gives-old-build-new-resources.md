@@ -14,4 +14,4 @@ A directory of resources has no class that `library` could name, so it was a dep
 
 ## Fix
 
-The resource directory that belongs to a class directory of the library, by the layout of Gradle or IntelliJ IDEA, is a library jar.
+The resource directory that belongs to a class directory of the library, by the layout of Gradle or IntelliJ IDEA, is a library jar. So is one that belongs to no class directory.

@@ -35,9 +35,8 @@ final class ClassPathBundle implements AutoCloseable {
     List<Path> library =
         Stream.concat(
                 libraryClasses.stream(),
-                libraryClasses.stream()
-                    .map(ClassPathBundle::locateResources)
-                    .filter(classPath::contains))
+                classPath.stream()
+                    .filter(entry -> holdsLibraryResources(entry, libraryClasses, classPath)))
             .distinct()
             .toList();
     // A module may declare its workload only in module-info.class.
@@ -90,6 +89,23 @@ final class ClassPathBundle implements AutoCloseable {
   }
 
   /**
+   * A directory without classes belongs to the class directory beside it. If it has none, it is the
+   * library's, so that the old build of a merge gate cannot get a changed resource.
+   */
+  private static boolean holdsLibraryResources(
+      Path entry, List<Path> libraryClasses, List<Path> classPath) {
+    List<Path> owners =
+        classPath.stream()
+            .filter(other -> !other.equals(entry) && locateResources(other).equals(entry))
+            .toList();
+    return owners.isEmpty()
+        ? libraryClasses.stream().anyMatch(Files::isDirectory)
+            && isDirectoryWithoutClasses(entry)
+            && !isResourceDirectory(entry)
+        : owners.stream().anyMatch(libraryClasses::contains);
+  }
+
+  /**
    * Returns where Gradle or IntelliJ IDEA keeps the resources of the class directory {@code entry}.
    */
   private static Path locateResources(Path entry) {
@@ -101,7 +117,12 @@ final class ClassPathBundle implements AutoCloseable {
    * Returns whether {@code entry} holds Crashpoint's resources and no class, as in a Gradle build.
    */
   private static boolean isResourceDirectory(Path entry) {
-    if (!Files.isDirectory(entry.resolve("META-INF/crashpoint"))) {
+    return Files.isDirectory(entry.resolve("META-INF/crashpoint"))
+        && isDirectoryWithoutClasses(entry);
+  }
+
+  private static boolean isDirectoryWithoutClasses(Path entry) {
+    if (!Files.isDirectory(entry)) {
       return false;
     }
     try (Stream<Path> files = Files.walk(entry, FileVisitOption.FOLLOW_LINKS)) {

@@ -19,6 +19,8 @@ import java.util.zip.ZipFile;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClassPathBundleTest {
   @TempDir Path directory;
@@ -62,10 +64,11 @@ class ClassPathBundleTest {
     }
   }
 
-  @Test
-  void resourcesOfTheLibraryBelongToItsBuild() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"build/resources/main", "generated"})
+  void resourcesOfTheLibraryBelongToItsBuild(String resourcePath) throws Exception {
     Path classes = Files.createDirectories(directory.resolve("build/classes/java/main"));
-    Path resources = Files.createDirectories(directory.resolve("build/resources/main"));
+    Path resources = Files.createDirectories(directory.resolve(resourcePath));
     Files.writeString(resources.resolve("store.properties"), "sync=false");
     Path source =
         Files.writeString(
