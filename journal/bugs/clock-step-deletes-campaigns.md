@@ -14,5 +14,6 @@ Retention compared stored times with the wall clock of whichever coordinator led
 
 ## Fix
 
-Both times are on `RetentionClock`, a row that cycles advance once a second, by at most 3 s. Schema version 9 starts it at the newest stored time, so that rows keep their ages.
+Both times are on `RetentionClock`, a row that cycles advance once a second, by at most 3 s. The migration to schema version 9 starts every campaign's period again.
+A first version kept their ages relative to the newest stored time. An independent model tester showed that one future time of release 0.5.0 then deleted them all.
 Time in which no coordinator runs no longer counts. `fleet prune --older-than` still uses the wall clock, since an operator expects it to count that time.

@@ -128,7 +128,7 @@ final class Schema {
           DELETE FROM open_task;
           DELETE FROM waiting_outcome
           """,
-          // RetentionClock starts at the newest stored time, so that each row keeps its age.
+          // Any stored time may be wrong, so each retention period starts again, after all of them.
           """
           CREATE TABLE retention_clock (millis BIGINT NOT NULL, ticked_at BIGINT NOT NULL);
           INSERT INTO retention_clock SELECT max(millis), 0 FROM (SELECT max(reported_at) AS millis FROM campaign
@@ -139,7 +139,7 @@ final class Schema {
           ALTER TABLE worker ADD COLUMN stalled BOOLEAN NOT NULL DEFAULT FALSE;
           ALTER TABLE campaign ADD COLUMN summary BYTEA;
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
-          UPDATE campaign SET reported_at = (SELECT millis FROM retention_clock) WHERE state = 'CANCELLED' AND reported_at IS NULL;
+          UPDATE campaign SET reported_at = (SELECT millis FROM retention_clock) WHERE reported_at > 0 OR (state = 'CANCELLED' AND reported_at IS NULL);
           DELETE FROM open_task;
           DELETE FROM waiting_outcome
           """);

@@ -112,6 +112,16 @@ final class ReleaseLedgerTest {
     }
   }
 
+  @Test
+  void deletesNothingIfEarlierReleaseStoredFutureTime() throws IOException {
+    String url = copyLedger(8);
+    queryRows(url, "UPDATE artifact SET uploaded_at = 2 * uploaded_at RETURNING hash", row -> true);
+    try (Ledger ledger = Ledger.openUrl(url)) {
+      ledger.campaigns().pruneCampaigns(Duration.ofDays(7));
+      assertThat(listWholeCampaigns(ledger)).hasSize(2);
+    }
+  }
+
   /** The ledger of release 0.1.0 holds a search and a sweep of 12 runs each. */
   @Test
   void listsViolationsOfCampaignsWithoutReport() throws IOException {
