@@ -100,12 +100,14 @@ final class PeerClient implements ReplicaPeers {
    * Keeps connections to each peer open, so that the first requests after an election do not queue
    * behind the TLS handshakes of workers. Concurrent requests each take their own connection.
    */
-  void refreshConnections() {
+  void refreshConnections(PeerContacts contacts) {
     for (int peerId : membership.listPeerIds()) {
+      contacts.recordProbe(peerId);
       for (int count = 0; count < STANDBY_CONNECTION_COUNT; count++) {
         var unused =
             startRequest(
-                HttpRequest.newBuilder(urls.get(peerId).resolve("/health")), TRANSFER_TIMEOUT);
+                    HttpRequest.newBuilder(urls.get(peerId).resolve("/health")), TRANSFER_TIMEOUT)
+                .thenRun(() -> contacts.recordAnswer(peerId));
       }
     }
   }

@@ -3,13 +3,16 @@ package io.crashpoint.fleet.replica;
 import io.crashpoint.ledger.replica.Leadership;
 import io.crashpoint.ledger.replica.Membership;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When each follower last reached this coordinator's HTTP port. Each sends several batches a second
- * to its leader, whereas an election needs only the Raft port.
+ * Whether this coordinator and its peers reach each other's HTTP ports, which an election does not
+ * need. Each follower sends several batches a second to its leader, and the leader pushes files to
+ * them.
  */
 final class PeerContacts {
   private final Membership membership;
@@ -18,6 +21,9 @@ final class PeerContacts {
   // By member id.
   private final long[] contactNanos;
   private final int[] openRequestCounts;
+
+  /** By member id, when the first probe since that peer's last answer was sent. */
+  private final Map<Integer, Long> unansweredNanos = new HashMap<>();
 
   private @Nullable Leadership leadership;
 
@@ -38,6 +44,14 @@ final class PeerContacts {
     contactNanos[memberId] = clockNanos.getAsLong();
   }
 
+  synchronized void recordProbe(int memberId) {
+    unansweredNanos.putIfAbsent(memberId, clockNanos.getAsLong());
+  }
+
+  synchronized void recordAnswer(int memberId) {
+    unansweredNanos.remove(memberId);
+  }
+
   /**
    * Returns for how long no majority, with this member, has been in contact during {@code current}.
    */
@@ -46,10 +60,14 @@ final class PeerContacts {
     if (!current.equals(leadership)) {
       leadership = current;
       Arrays.fill(contactNanos, nowNanos);
+      unansweredNanos.clear();
     }
     long[] silenceNanos = new long[contactNanos.length];
     for (int peerId : membership.listPeerIds()) {
-      silenceNanos[peerId] = openRequestCounts[peerId] > 0 ? 0 : nowNanos - contactNanos[peerId];
+      silenceNanos[peerId] =
+          Math.max(
+              openRequestCounts[peerId] > 0 ? 0 : nowNanos - contactNanos[peerId],
+              nowNanos - unansweredNanos.getOrDefault(peerId, nowNanos));
     }
     Arrays.sort(silenceNanos);
     return TimeUnit.NANOSECONDS.toMillis(silenceNanos[silenceNanos.length / 2]);

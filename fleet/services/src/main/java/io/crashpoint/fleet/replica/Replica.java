@@ -123,7 +123,8 @@ public final class Replica implements Replication {
           throw new IllegalArgumentException("the Raft port serves no HTTP");
         });
     new BackgroundLoop("raft-connect", CONNECT_INTERVAL_MILLIS, connections::connectToPeers);
-    new BackgroundLoop("peer-standby", STANDBY_INTERVAL_MILLIS, peers::refreshConnections);
+    new BackgroundLoop(
+        "peer-standby", STANDBY_INTERVAL_MILLIS, () -> peers.refreshConnections(contacts));
     new BackgroundLoop(
         "peer-contacts",
         CONTACT_INTERVAL_MILLIS,

@@ -32,4 +32,24 @@ final class PeerContactsTest {
     assertThat(contacts.measureSilenceMillis(new Leadership(1, new CompletableFuture<>())))
         .isZero();
   }
+
+  @Test
+  void countsPeerThatSendsBatchesButAnswersNoProbe() {
+    PeerContacts contacts =
+        new PeerContacts(
+            new Membership(UUID.randomUUID(), 0, 3),
+            () -> TimeUnit.MILLISECONDS.toNanos(clockMillis));
+    Leadership leadership = new Leadership(0, new CompletableFuture<>());
+    contacts.measureSilenceMillis(leadership);
+    for (int peerId = 1; peerId < 3; peerId++) {
+      contacts.startRequest(peerId);
+      contacts.recordProbe(peerId);
+    }
+    clockMillis = 100;
+    contacts.recordProbe(1);
+    assertThat(contacts.measureSilenceMillis(leadership)).isEqualTo(100);
+
+    contacts.recordAnswer(2);
+    assertThat(contacts.measureSilenceMillis(leadership)).isZero();
+  }
 }
