@@ -15,6 +15,7 @@ Escapes were a list of calls, and only a URL's outer protocol was checked.
 ## Fix
 
 A call into a part of the JDK that is not listed as safe is an escape, and `scan` shows it. So are a remote `jar:` URL and a JNDI name or provider that names a service.
-Each XML parser of the JDK is created with external access disabled, and its refusal is an escape, even if the library catches it. A resolver that supplies a stream still works.
+Each XML parser of the JDK is created with access to hosts disabled, and its refusal is an escape, even if the library catches it. A resolver that supplies a stream still works.
 
-The first list of safe packages lacked Flight Recorder's listeners, which Netty registers.
+The first list of safe packages lacked Flight Recorder's listeners, which Netty registers. Refusing files too was undone, since the JDK then refuses a DTD in the target's own jar.
+A DTD that is missing on the real disk is an escape.

@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: an independent model tester
-- Test: `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug`, `JdkLeakTest.numbersHaveTheDigitsOfJava19`
+- Test: `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug`
 
 ## Symptom
 
@@ -14,6 +14,8 @@ Java 19 changed the digits of some numbers, and a node reads the running JVM's v
 
 ## Fix
 
-A target's conversions give the digits of Java 19 on every JDK; 185,000 random and extreme values agreed on JDK 17 and 25. `user.name` and `os.version` are constants.
+Only in part. `user.name` and `os.version` are constants.
 
-`java.version` has no update number, so two updates of one release agree. It still differs between releases: libraries choose their code by it, and a false version would make them call what the JVM lacks or has removed.
+Redirecting a target's conversions of numbers was tried and undone. Those inside the JDK, as by `String.format`, kept their digits, so one value had two texts in a run, and correct code was blamed.
+
+`java.version` has a constant update number, so two updates of one release agree. It still differs between releases: libraries choose their code by it, and a false version would make them call what the JVM lacks or has removed.

@@ -14,5 +14,5 @@ Every query answered null or nothing, because `NetworkInterface` is final and ha
 
 ## Fix
 
-Each node has `lo`, and with simulated sockets `eth0`. Their instances are allocated without state, and each method is replaced. An escape was no option, since Netty makes these calls when it starts.
-Inside the JDK, as in `List.contains`, the two instances are equal.
+Each node has `lo`, and with simulated sockets `eth0`. Their fields are set through `Unsafe`, and the methods that ask the kernel are replaced. An escape was no option, since Netty makes these calls when it starts.
+Instances without state were tried first. The JDK's collections found them equal, or failed to hash them.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `JdkLeakTest.textOfAnObjectHasNoAddressOrIdentityHashCode`
+- Test: `JdkLeakTest.textOfALambdaHasNoAddressOrIdentityHashCode`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ A server that sends that message to its client failed the check of determinism.
 
 ## Fix
 
-Concatenation, `append`, `valueOf` and `toString` give such an object a stable name and the simulated hash code. A conversion inside the JDK, as by `String.format`, is not redirected.
+Concatenation, `append`, `valueOf` and `toString` give a lambda a stable name and the simulated hash code.
+
+Doing so for arrays and plain objects was undone. A conversion inside the JDK, as by `String.format`, is not redirected, so a token had two texts and correct code was blamed.
+A trace that holds such a text fails the check of determinism.

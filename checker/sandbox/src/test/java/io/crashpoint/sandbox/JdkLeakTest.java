@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -34,6 +36,7 @@ class JdkLeakTest {
     "parseExternalType, an XML document refers to a file or host",
     "ignoreFailedExternalType, an XML document refers to a file or host",
     "streamExternalType, an XML document refers to a file or host",
+    "parseRemoteType, an XML document refers to a file or host",
     "openRemoteJar, a connection to jar:http://node.invalid",
     "lookUpRemoteName, connects to a real naming service",
     "createUniqueId, call of java.rmi.server.UID.<init>"
@@ -65,26 +68,42 @@ class JdkLeakTest {
   }
 
   @Test
-  void textOfAnObjectHasNoAddressOrIdentityHashCode() {
+  void textOfALambdaHasNoAddressOrIdentityHashCode() {
     Object texts = runProgram(1, "formatObjects");
 
     assertThat(texts).isEqualTo(runProgram(1, "formatObjects"));
-    assertThat(texts.toString())
-        .contains("LeakingLibrary$$Lambda@", "java.lang.Object@", "[I@")
-        .doesNotContain("0x");
+    assertThat(texts.toString()).contains("LeakingLibrary$$Lambda@").doesNotContain("0x");
   }
 
   @Test
-  void numbersHaveTheDigitsOfJava19() {
-    assertThat(runProgram(1, "formatNumbers", 1.8e12f, 2e23))
-        .isEqualTo(List.of("1.8E12 2.0E23", "1.8E12", "2.0E23", "2.0E23"));
+  void conversionsInsideAndOutsideTheJdkAgree() {
+    assertThat(runProgram(1, "formatInTwoWays")).isEqualTo(true);
+  }
+
+  @Test
+  void codeOutsideANodeListsEveryProperty() throws Throwable {
+    assertThat(FixtureBundle.callMethod(target, "LeakingLibrary.listTemporaryDirectory"))
+        .isEqualTo("/ true");
+  }
+
+  @Test
+  void parsesResourceWhoseTypeIsInItsJar(@TempDir Path directory) throws Exception {
+    Path jar =
+        FixtureBundle.writeJar(
+            directory.resolve("resources.jar"),
+            Map.of(
+                "a.xml",
+                    "<!DOCTYPE a SYSTEM 'a.dtd'><a>&name;</a>".getBytes(StandardCharsets.UTF_8),
+                "a.dtd", "<!ENTITY name 'text'>".getBytes(StandardCharsets.UTF_8)),
+            0);
+
+    assertThat(runProgram(1, "parseResource", "jar:" + jar.toUri() + "!/a.xml")).isEqualTo("text");
   }
 
   /** A trace that holds it cannot replay on another release of Java. */
   @Test
   void javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug() {
-    assertThat(runProgram(1, "getJavaVersion"))
-        .isEqualTo(Integer.toString(Runtime.version().feature()));
+    assertThat(runProgram(1, "getJavaVersion")).isEqualTo(Runtime.version().feature() + ".0.1");
   }
 
   @Test

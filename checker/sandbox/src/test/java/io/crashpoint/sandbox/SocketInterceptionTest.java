@@ -107,7 +107,7 @@ class SocketInterceptionTest {
     node.getTcpHost().changeAddress();
 
     assertThat(node.callMethod(target, "NodeHostLibrary.describeOwnInterface"))
-        .isEqualTo("node-a eth0 true/false 100.64.1.0");
+        .isEqualTo("node-a name:eth0 (eth0) 21 true/false 100.64.1.0");
   }
 
   @Test

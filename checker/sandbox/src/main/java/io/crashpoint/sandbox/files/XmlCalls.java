@@ -31,7 +31,7 @@ public final class XmlCalls {
   private static final Pattern READING_METHODS =
       Pattern.compile("parse|transform|validate|evaluate\\w*|new\\w+|createXML\\w+Reader");
 
-  /** The JDK treats a resource in a local jar as a file, and schemas include such resources. */
+  /** The JDK treats a resource in a local jar as a file, and documents include such resources. */
   private static final String INCLUDED_PROTOCOLS = "file";
 
   private XmlCalls() {}
@@ -55,29 +55,29 @@ public final class XmlCalls {
             || (name.equals("parse") && descriptor.startsWith("(Ljava/lang/String;")));
   }
 
-  /** Makes {@code parser} refuse external references that no resolver of the target supplies. */
+  /** Makes {@code parser} refuse references to hosts that no resolver of the target supplies. */
   public static void restrictAccess(@Nullable Object parser) throws SAXException {
     if (parser == null || !isJdkObject(parser)) {
       return;
     }
     if (parser instanceof DocumentBuilderFactory factory) {
-      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
     } else if (parser instanceof SAXParser saxParser) {
       restrictAccess(saxParser.getXMLReader());
     } else if (parser instanceof XMLReader reader) {
-      reader.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      reader.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       reader.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
     } else if (parser instanceof XMLInputFactory factory) {
-      factory.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      factory.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
     } else if (parser instanceof TransformerFactory factory) {
-      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_STYLESHEET, INCLUDED_PROTOCOLS);
     } else if (parser instanceof SchemaFactory factory) {
-      factory.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      factory.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       factory.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
     } else if (parser instanceof Validator validator) {
-      validator.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      validator.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       validator.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
     }
   }

@@ -10,21 +10,18 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Redirects the conversions of objects and floating-point numbers to {@link PortableText}. */
+/** Redirects the conversions of objects, which may be lambdas, to {@link PortableText}. */
 public final class TextRewriter extends ClassVisitor {
   private static final String RUNTIME_CLASS = Type.getInternalName(PortableText.class);
   private static final String STRING = "Ljava/lang/String;";
   private static final String OBJECT = "Ljava/lang/Object;";
   private static final Pattern CONVERSIONS =
       Pattern.compile(
-          "java/(lang/String\\.valueOf|lang/String(Builder|Buffer)\\.append|(lang/Float|lang/Double|util/Objects)\\.toString)"
-              + "\\((F|D|"
+          "java/(lang/String\\.valueOf|lang/String(Builder|Buffer)\\.append|util/Objects\\.toString)\\("
               + OBJECT
-              + ")\\).*");
-  private static final Pattern RECEIVERS =
-      Pattern.compile("java/lang/(Object|Number|Float|Double)|\\[.*");
+              + "\\).*");
   private static final Pattern PORTABLE_TYPES =
-      Pattern.compile("[ZBCSIJ]|Ljava/lang/(String|Integer|Long|Boolean);");
+      Pattern.compile("[ZBCSIJFD]|\\[.*|Ljava/lang/(String|Integer|Long|Boolean);");
 
   public TextRewriter(ClassVisitor next) {
     super(Opcodes.ASM9, next);
@@ -53,11 +50,11 @@ public final class TextRewriter extends ClassVisitor {
       if (isToString
           && descriptor.equals("()" + STRING)
           && (opcode == Opcodes.INVOKEINTERFACE
-              || (opcode == Opcodes.INVOKEVIRTUAL && RECEIVERS.matcher(owner).matches()))) {
-        emitConversion("formatReceiver", OBJECT);
+              || (opcode == Opcodes.INVOKEVIRTUAL && owner.equals("java/lang/Object")))) {
+        emitConversion("formatReceiver");
       } else if ((isToString || name.equals("append") || name.equals("valueOf"))
           && CONVERSIONS.matcher(owner + '.' + name + descriptor).matches()) {
-        emitConversion("formatValue", Type.getArgumentTypes(descriptor)[0].getDescriptor());
+        emitConversion("formatValue");
         if (name.equals("append")) {
           super.visitMethodInsn(
               opcode, owner, name, "(" + STRING + ")" + Type.getReturnType(descriptor), false);
@@ -67,9 +64,9 @@ public final class TextRewriter extends ClassVisitor {
       }
     }
 
-    private void emitConversion(String name, String parameter) {
+    private void emitConversion(String name) {
       super.visitMethodInsn(
-          Opcodes.INVOKESTATIC, RUNTIME_CLASS, name, "(" + parameter + ")" + STRING, false);
+          Opcodes.INVOKESTATIC, RUNTIME_CLASS, name, "(" + OBJECT + ")" + STRING, false);
     }
 
     @Override

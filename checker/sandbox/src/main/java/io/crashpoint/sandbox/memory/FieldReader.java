@@ -2,7 +2,6 @@ package io.crashpoint.sandbox.memory;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
-import java.util.Locale;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -30,9 +29,7 @@ public final class FieldReader {
   }
 
   private static Getter createUnsafeGetter(Field field) {
-    String typeName = field.getType().isPrimitive() ? field.getType().getName() : "object";
-    String methodName =
-        "get" + typeName.substring(0, 1).toUpperCase(Locale.ROOT) + typeName.substring(1);
+    String methodName = UnsafeAccess.getAccessorName("get", field);
     try {
       Object unsafe = UnsafeAccess.getUnsafe();
       Class<?> unsafeClass = unsafe.getClass();

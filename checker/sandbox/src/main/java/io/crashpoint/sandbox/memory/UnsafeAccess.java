@@ -1,6 +1,8 @@
 package io.crashpoint.sandbox.memory;
 
 import java.lang.reflect.Field;
+import java.util.Locale;
+import java.util.Map;
 
 /**
  * Reaches {@code sun.misc.Unsafe} by reflection, since the compiler's release does not offer it.
@@ -35,14 +37,33 @@ public final class UnsafeAccess {
     }
   }
 
-  /** Returns an instance of {@code type} on which no constructor has run. */
-  public static <T> T allocateInstance(Class<T> type) {
+  /**
+   * Returns an instance of {@code type} on which no constructor has run, with {@code
+   * valuesByField}.
+   */
+  public static <T> T createInstance(Class<T> type, Map<String, Object> valuesByField) {
     try {
       Object unsafe = getUnsafe();
-      return type.cast(
-          unsafe.getClass().getMethod("allocateInstance", Class.class).invoke(unsafe, type));
+      Class<?> unsafeClass = unsafe.getClass();
+      Object instance = unsafeClass.getMethod("allocateInstance", Class.class).invoke(unsafe, type);
+      for (Map.Entry<String, Object> entry : valuesByField.entrySet()) {
+        Field field = type.getDeclaredField(entry.getKey());
+        Object offset =
+            unsafeClass.getMethod("objectFieldOffset", Field.class).invoke(unsafe, field);
+        Class<?> valueType = field.getType().isPrimitive() ? field.getType() : Object.class;
+        unsafeClass
+            .getMethod(getAccessorName("put", field), Object.class, long.class, valueType)
+            .invoke(unsafe, instance, offset, entry.getValue());
+      }
+      return type.cast(instance);
     } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot allocate " + type + " through sun.misc.Unsafe", exception);
+      throw new LinkageError("cannot create " + type + " through sun.misc.Unsafe", exception);
     }
+  }
+
+  /** Returns a name such as {@code getInt} or {@code putObject}. */
+  static String getAccessorName(String prefix, Field field) {
+    String typeName = field.getType().isPrimitive() ? field.getType().getName() : "object";
+    return prefix + typeName.substring(0, 1).toUpperCase(Locale.ROOT) + typeName.substring(1);
   }
 }

@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class SystemProperties {
   /**
    * The directories of the host become the simulated root. Its user, kernel, charset, locale and
-   * zone are fixed, and its JDK has no update number.
+   * zone are fixed, and its JDK has a constant update number.
    */
-  private static final Map<String, String> HOST_PROPERTIES =
+  static final Map<String, String> HOST_PROPERTIES =
       Map.of(
           "java.io.tmpdir",
           "/",
@@ -27,7 +27,7 @@ public final class SystemProperties {
           "user.home",
           "/",
           "java.version",
-          Integer.toString(Runtime.version().feature()),
+          Runtime.version().feature() + ".0.1",
           "file.encoding",
           "UTF-8",
           "user.name",
@@ -48,12 +48,12 @@ public final class SystemProperties {
     private final transient Set<String> listedNames;
     private final transient Set<String> assignedNames;
 
-    ProcessProperties(Properties targetProperties, Set<String> assignedNames) {
+    ProcessProperties(TargetProperties targetProperties, Set<String> assignedNames) {
       this.targetProperties = targetProperties;
       this.assignedNames = assignedNames;
       SortedMap<String, String> values = new TreeMap<>(HOST_PROPERTIES);
       targetProperties
-          .stringPropertyNames()
+          .listNamesForNode()
           .forEach(name -> values.putIfAbsent(name, targetProperties.getProperty(name)));
       values.forEach(this::setProperty);
       listedNames = values.keySet();
@@ -138,8 +138,8 @@ public final class SystemProperties {
         current.stringPropertyNames().stream()
             .filter(name -> properties.getProperty(name) == null)
             .forEach(current::remove);
-        properties
-            .stringPropertyNames()
+        properties.stringPropertyNames().stream()
+            .filter(name -> !properties.getProperty(name).equals(current.getProperty(name)))
             .forEach(name -> current.setProperty(name, properties.getProperty(name)));
       }
       return;

@@ -1,6 +1,7 @@
 package io.crashpoint.sandbox.runtime;
 
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -9,11 +10,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The system properties of one loaded target, which are the defaults of its nodes. They list the
+ * The system properties of one loaded target, which are the defaults of its nodes. A node lists the
  * same names in every JVM, because a loop over them passes preemption points: those that every JDK
  * has, the library's {@code -D} options, and those that the target has set. The others can still be
  * looked up.
@@ -42,16 +42,24 @@ public final class TargetProperties extends Properties {
   /** The values that the JVM's properties had before any target changed them. */
   private static final Map<String, Optional<String>> ORIGINAL_VALUES = new ConcurrentHashMap<>();
 
+  private final transient Set<String> configuredNames = ConcurrentHashMap.newKeySet();
   private final transient Set<String> removedNames = ConcurrentHashMap.newKeySet();
 
   private TargetProperties() {
-    Stream.concat(
-            System.getProperties().stringPropertyNames().stream()
-                .filter(STANDARD_NAMES.asMatchPredicate()),
-            readLibraryOptions().keySet().stream().filter(name -> !isToolProperty(name)))
-        .forEach(
-            name ->
-                Optional.ofNullable(getJvmValue(name)).ifPresent(value -> super.put(name, value)));
+    for (String name : System.getProperties().stringPropertyNames()) {
+      Optional.ofNullable(getJvmValue(name)).ifPresent(value -> super.put(name, value));
+    }
+    SystemProperties.HOST_PROPERTIES.forEach(super::put);
+    readLibraryOptions().keySet().stream()
+        .filter(name -> !isToolProperty(name))
+        .forEach(configuredNames::add);
+  }
+
+  /** Returns the names that a node lists. */
+  List<String> listNamesForNode() {
+    return stringPropertyNames().stream()
+        .filter(name -> configuredNames.contains(name) || STANDARD_NAMES.matcher(name).matches())
+        .toList();
   }
 
   /** Returns the value of each {@code -D} option that may configure the library, by its name. */
@@ -78,9 +86,9 @@ public final class TargetProperties extends Properties {
   }
 
   /** Returns the properties of the calling target. */
-  static Properties getCurrent() {
+  static TargetProperties getCurrent() {
     return Sandbox.findTargetLoader() instanceof TargetLoader loader
-        ? (Properties)
+        ? (TargetProperties)
             loader
                 .getRegistrations()
                 .computeIfAbsent(TargetProperties.class, unused -> new TargetProperties())
@@ -109,6 +117,7 @@ public final class TargetProperties extends Properties {
     }
     String previous = saveOriginal(name);
     System.setProperty(name, text);
+    configuredNames.add(name);
     super.put(name, text);
     return previous;
   }
