@@ -1,6 +1,8 @@
 package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchIllegalArgumentException;
 
 import io.crashpoint.campaign.OutputDirectory;
 import io.crashpoint.target.ForwardingTarget;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
 
 /** A failure never has the exit status, or leaves the report, of a verdict. */
 @Tag("long")
@@ -95,6 +98,20 @@ class FailureStatusIT {
             "out");
 
     assertThat(result.assertStatus(3).errors()).contains("error: out of memory in a heap of");
+  }
+
+  @Test
+  void anOutOfMemoryErrorThatSuppressesItselfIsStillReportedAsOne() {
+    OutOfMemoryError error = new OutOfMemoryError();
+    Exception wrapper = catchIllegalArgumentException(() -> error.addSuppressed(error));
+    CommandLine command = Main.createCommandLine("check");
+
+    assertThatThrownBy(
+            () ->
+                command
+                    .getExecutionExceptionHandler()
+                    .handleExecutionException(wrapper, command, null))
+        .isSameAs(error);
   }
 
   @ParameterizedTest
