@@ -2,7 +2,7 @@
 
 - State: open
 - Found by: [an audit](../audit-of-the-checker.md#what-still-breaks)
-- Test: none; the sampled findings need a night's configuration, and none has been reduced to a test
+- Test: `AttributorTest.errorOnAnotherFileOfTheSameRoleIsTestedWithOtherTimings` covers the part that is fixed
 
 ## Symptom
 
@@ -15,4 +15,7 @@ The trials omit an error, which shifts the run. Its window then rarely recurs, a
 
 ## Fix
 
-None yet. Leaving the file out of an unconfirmed signature would hide a new bug behind an old one, and would not help with the three.
+In part. An error on another file of the same role, such as another segment, was blamed without the error-free runs with other seeds. It now gets them.
+The effect on Ratis has not been measured, and a window that none of those runs shows still keeps its error.
+
+Leaving the file out of an unconfirmed signature would hide a new bug behind an old one, and would not help with the three.

@@ -137,7 +137,7 @@ test("the work list names every finding with its owner, settings and five nights
   assert.equal(await sync.locator(".settings").textContent(), "default settings");
   await sync.locator("summary").click();
   assert.equal(await sync.locator("summary").textContent(), `First seen on 2020-01-01, in build ${builds[0]}`);
-  assert.match((await sync.locator(".history td").allTextContents()).join(" "), /^[\d.]+% [\d.]+% – – [\d.]+%$/);
+  assert.match((await sync.locator(".history td").allTextContents()).join(" "), /^[\d.]+% [\d.]+% fixed – [\d.]+%$/);
   const vote = locateEntry("wrong-recovered-vote: ");
   assert.equal(await vote.locator("summary").textContent(), `First seen on 2020-01-03, in build ${builds[2]}`);
   assert.equal(await page.locator(".group", { hasText: "Split from its group" }).locator(".entry").count(), 1);

@@ -95,4 +95,30 @@ class MissingEvidenceIT {
     assertThat(new Launcher(directory).runCommand("replay", file).assertStatus(3).output())
         .contains("[replica.mode]");
   }
+
+  @Test
+  void aReplayCommandRepeatsAPropertyWhosePrefixTheJdkAlsoUses() throws IOException {
+    Launcher launcher =
+        new Launcher(
+            directory,
+            Map.of(
+                "JAVA_OPTS",
+                "-Xmx1g -XX:TieredStopAtLevel=1 -Dfile.sync=false -Dfile.encoding=UTF-8"));
+    launcher.writeFile("campaign.yaml", CAMPAIGN);
+
+    launcher
+        .runCommand(
+            "check",
+            "campaign.yaml",
+            "--library",
+            Launcher.buildMutant(BUG),
+            "--fail-fast",
+            "--output",
+            "out")
+        .assertStatus(1);
+
+    assertThat(launcher.readSummary("out").at("/findings/0/replay").asText())
+        .contains("-Dfile.sync=")
+        .doesNotContain("file.encoding");
+  }
 }

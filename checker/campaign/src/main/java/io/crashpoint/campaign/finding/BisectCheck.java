@@ -12,6 +12,7 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.attribution.Attributor;
 import io.crashpoint.triage.finding.Cause;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -58,16 +59,13 @@ public final class BisectCheck {
    * Returns whether the scenario of {@code finding} itself, and not only a variant, has its bug.
    */
   public static boolean isReproduced(Build build, CampaignConfig finding) {
-    String rule = readRule(finding);
     Scenario scenario = build.createScenario(finding);
     return WatchedTask.callWatched(
         "the run of a finding",
-        () -> {
-          RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
-          return outcome.violation() != null
-              && outcome.violation().rule().getId().equals(rule)
-              && new BisectCheck(build, finding).showsBug(scenario, outcome);
-        });
+        () ->
+            new BisectCheck(build, finding)
+                .showsBug(
+                    scenario, Simulation.runScenario(build.target(), scenario, RunListener.NONE)));
   }
 
   public static Result checkBuild(Build build, CampaignConfig finding) {
@@ -115,12 +113,17 @@ public final class BisectCheck {
             ? List.of()
             : Attributor.findCauses(build.target(), scenario, outcome);
     FindingMatcher.Match match = matcher.matchRun(outcome, causes);
-    if (doubt == null && match == FindingMatcher.Match.UNKNOWN) {
+    // The answer "bad" names the finding's rule, so a run that breaks another one only raises
+    // doubt.
+    boolean isShown =
+        match == FindingMatcher.Match.SAME
+            && matcher.hasRule(Objects.requireNonNull(outcome.violation()));
+    if (doubt == null && !isShown && match.compareTo(FindingMatcher.Match.UNKNOWN) <= 0) {
       doubt =
           causes.isEmpty()
               ? outcome.message()
               : "a run may show the bug, as '" + causes.get(0).signature() + "'";
     }
-    return match == FindingMatcher.Match.SAME;
+    return isShown;
   }
 }

@@ -69,9 +69,10 @@ public final class FindingMatcher {
       }
       return outcome.statistics().isScenarioIncomplete() ? Match.INCOMPLETE : Match.UNKNOWN;
     }
-    // A renamed method changes the signature, but not the trace.
+    // A renamed method changes the signature, but not the trace. A causal call has no such name.
     return RunResult.formatDigest(outcome.traceDigest()).equals(header.get("trace_digest"))
             && hasRule(violation)
+            && expected.causalCall().isEmpty()
         ? Match.SAME
         : Collections.min(causes.stream().map(cause -> matchCause(violation, cause)).toList());
   }
@@ -89,7 +90,9 @@ public final class FindingMatcher {
   }
 
   Match matchCause(Violation violation, Cause cause) {
-    if (cause.id().equals(header.get("id"))) {
+    if (hasSignature()
+        ? cause.signature().equals(header.get("signature"))
+        : cause.id().equals(header.get("id"))) {
       return Match.SAME;
     }
     if (otherIds.contains(cause.id())) {
@@ -146,7 +149,7 @@ public final class FindingMatcher {
     return names.stream().filter(name -> !otherNames.contains(name)).toList();
   }
 
-  private boolean hasRule(Violation violation) {
+  boolean hasRule(Violation violation) {
     return violation.rule().getId().equals(header.get("rule"));
   }
 

@@ -34,7 +34,7 @@ import java.util.zip.InflaterInputStream;
  * Crashpoint build that wrote them reads them.
  */
 public final class TaskCodec {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private record StoredConfig(
       String text, SortedMap<String, String> options, List<String> corpus) {}

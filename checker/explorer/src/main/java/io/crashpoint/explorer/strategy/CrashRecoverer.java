@@ -35,11 +35,13 @@ import java.util.stream.Collectors;
  * once, and each crash is judged by its own promises.
  */
 final class CrashRecoverer {
+  private record NodeDisk(int node, CrashKey.Disk disk) {}
+
   private final Scenario scenario;
   private final long runHash;
   private final SharedRecoveries sharedRecoveries;
   private final Consumer<ProbedCrash> probeListener;
-  private final Map<CrashKey.Disk, Recovery> recoveriesByDisk = new HashMap<>();
+  private final Map<NodeDisk, Recovery> recoveriesByDisk = new HashMap<>();
   private long recoveryCount;
 
   /**
@@ -68,7 +70,9 @@ final class CrashRecoverer {
   /** {@code key} is the result of {@link #createKey} for {@code crash}. */
   RecoveredCrash recoverCrash(ProbedCrash crash, CrashKey key) {
     CapturedCrashPoint point = crash.crashPoint();
-    Recovery recovery = recoveriesByDisk.computeIfAbsent(key.disk(), disk -> findRecovery(crash));
+    Recovery recovery =
+        recoveriesByDisk.computeIfAbsent(
+            new NodeDisk(point.address().node(), key.disk()), disk -> findRecovery(crash));
     String symptomId = findSymptom(point, recovery);
     Set<Long> lostEffectHashes =
         symptomId.isEmpty()

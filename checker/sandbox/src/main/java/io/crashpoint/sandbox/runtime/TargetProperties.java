@@ -30,10 +30,17 @@ public final class TargetProperties extends Properties {
               + "|(vm\\.)?specification\\.(name|vendor|version)|vm\\.(name|vendor|version))"
               + "|(file|line|path)\\.separator|os\\.(arch|name)");
 
-  /** These configure the JDK or Crashpoint, and some hold the password of a proxy or key store. */
+  /**
+   * These configure the JDK or Crashpoint, and some hold the password of a proxy or key store. Any
+   * other name under a prefix such as "http." or "file." may be the library's.
+   */
   private static final Pattern HOST_OPTION =
       Pattern.compile(
-          "-D(socks|(crashpoint|java|javax|jdk|sun|com\\.sun|https?|ftp|file|user|stdout|stderr)\\.)");
+          "-D((crashpoint|java|javax|jdk|sun|com\\.sun)\\.|socks(Proxy|NonProxy)"
+              + "|(https?|ftp)\\.(proxy|nonProxyHosts|auth\\.)"
+              + "|(https\\.(protocols|cipherSuites)|http\\.agent|file\\.(encoding|separator)"
+              + "|std(out|err)\\.encoding"
+              + "|user\\.(dir|home|name|timezone|(language|country|region|script|variant)(\\.\\w+)?))(=|$))");
 
   /** A build tool or an IDE passes these to its test JVM, with values that differ between runs. */
   private static final Pattern TOOL_PROPERTY =

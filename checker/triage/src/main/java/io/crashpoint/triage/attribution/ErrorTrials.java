@@ -122,7 +122,8 @@ final class ErrorTrials {
       }
     }
     return action.getCall() != null
-            && mayBeIncidental(lastError, action)
+            && !action.hasFileOf(lastError)
+            && hasSentSince(lastError, action)
             && hasWindowWithoutErrors(window)
         ? null
         : lastError;
@@ -133,14 +134,17 @@ final class ErrorTrials {
    * into the window, as when it makes the node need an install.
    */
   boolean mayBeIncidental(NodeAction error, NodeAction action) {
-    return !action.getRole().equals(error.getRole())
-        && history
-            .streamActions()
-            .anyMatch(
-                other ->
-                    other.isSending()
-                        && other.getEventIndex() > error.getEventIndex()
-                        && other.getEventIndex() < action.getEventIndex());
+    return !action.getRole().equals(error.getRole()) && hasSentSince(error, action);
+  }
+
+  private boolean hasSentSince(NodeAction error, NodeAction action) {
+    return history
+        .streamActions()
+        .anyMatch(
+            other ->
+                other.isSending()
+                    && other.getEventIndex() > error.getEventIndex()
+                    && other.getEventIndex() < action.getEventIndex());
   }
 
   private boolean hasWindowWithoutErrors(Window window) {

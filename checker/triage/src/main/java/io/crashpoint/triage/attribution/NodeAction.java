@@ -117,6 +117,11 @@ final class NodeAction {
     return name.equals(other.name) && formatSite().equals(other.formatSite());
   }
 
+  /** Returns whether both are calls on one path. Many files can have one role. */
+  boolean hasFileOf(NodeAction other) {
+    return call != null && other.call != null && call.path().equals(other.call.path());
+  }
+
   boolean isSending() {
     return eventType == Event.MessageSent.class;
   }

@@ -250,19 +250,7 @@ class AttributorTest {
   @ParameterizedTest
   @ValueSource(strings = {"", ", {wait: 1h}, {wait: 1h}"})
   void errorOnAnotherFileLongBeforeAWindowIsOnlyASuspect(String laterSteps) {
-    LoadedTarget target =
-        raft.withTarget(
-            new ForwardingTarget(addBug(storage -> {}).getTarget()) {
-              @Override
-              public TargetNode startNode(NodeEnvironment environment) throws IOException {
-                FaultyStorage storage = new FaultyStorage(environment.getDataDirectory());
-                environment
-                    .getProtocolExecutor()
-                    .schedule(new FutureTask<>(storage.deleteLongAfterError()), 2_000);
-                return super.startNode(environment);
-              }
-            });
-
+    LoadedTarget target = addLateDeletion(/* sharesRole= */ false);
     AtomicInteger reportCount = new AtomicInteger();
     Cause cause;
     try (RunProgress unused =
@@ -279,6 +267,17 @@ class AttributorTest {
 
     assertThat(cause.title()).isEqualTo("Cause unknown: a node cannot restart");
     assertThat(cause.signature()).startsWith("mishandled-error");
+  }
+
+  /** The deletion is a bug by itself, and the error only leads the run to it. */
+  @Test
+  void errorOnAnotherFileOfTheSameRoleIsTestedWithOtherTimings() {
+    LoadedTarget target = addLateDeletion(/* sharesRole= */ true);
+    String fault =
+        "addressed_faults: [{node: B, phase: recovery, role: part, call: write, occurrence: 2, kind: eio}]";
+
+    assertThat(findCause(target, "steps: [elect, {wait: 3s}, " + KILL + "]\n" + fault).signature())
+        .startsWith("crash-window after delete of part");
   }
 
   @Test
@@ -443,6 +442,27 @@ class AttributorTest {
   private static Scenario createScenario(String config) {
     return new ScenarioFactory(ConfigReader.parse("test", config), raft.getTarget(), "")
         .createScenario(Schedule.createFresh(0, 1));
+  }
+
+  /** With {@code sharesRole}, both files have one role, and some starts delete without an error. */
+  private static LoadedTarget addLateDeletion(boolean sharesRole) {
+    return raft.withTarget(
+        new ForwardingTarget(addBug(storage -> {}).getTarget()) {
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            FaultyStorage storage = new FaultyStorage(environment.getDataDirectory());
+            var task = storage.deleteLongAfterError();
+            task =
+                sharesRole && environment.getRandom().nextInt(4) == 0 ? storage::deleteFile : task;
+            environment.getProtocolExecutor().schedule(new FutureTask<>(task), 2_000);
+            return super.startNode(environment);
+          }
+
+          @Override
+          public String getFileRole(String path) {
+            return sharesRole && path.matches("identity|unused") ? "part" : super.getFileRole(path);
+          }
+        });
   }
 
   private static LoadedTarget addBug(Bug bug) {

@@ -118,8 +118,12 @@ final class FaultyStorage {
       writeDurably(directory.resolve("unused"));
       return () -> false;
     } catch (IOException exception) {
-      return () -> Files.deleteIfExists(file);
+      return this::deleteFile;
     }
+  }
+
+  boolean deleteFile() throws IOException {
+    return Files.deleteIfExists(file);
   }
 
   /** Returns whether the first of two files could be written. The other one is never needed. */
