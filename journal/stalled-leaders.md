@@ -11,6 +11,7 @@ The resources are the three executors, and whatever the host reports with `RaftN
 | Choice | Reason |
 |---|---|
 | The timeout starts at ten election timeouts, and doubles with each transfer | A node cannot tell a blocked resource from one that is slow everywhere. With an operation of duration D, each node transfers about log2(D / timeout) times |
+| The snapshot executor gets six times as long, and a snapshot is synced every 64 MiB | With one timeout and one sync, a backup's own snapshot looked like a stall. Each attempt then caused an election, and failed |
 | A stall's duration includes earlier terms | A blocked node that is elected again exceeds its doubled timeout soon, or at once |
 | The timeout is reset after 100 first timeouts of leading without a stall | Time as a follower proves nothing, and would let the nodes take turns for ever |
 | A transfer that ordered no election doubles nothing | It cost no term |

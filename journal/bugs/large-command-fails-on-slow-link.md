@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `PeerReceiverTest.repeatsHeartbeatOnlyWhileBytesOfLongFrameArrive`
+- Test: `PeerReceiverTest.repeatsHeartbeatOnceForEachHalfMebibyteOfLongFrame`
 
 ## Symptom
 
@@ -14,7 +14,7 @@ An entry is one message, and `raft-transport` has one connection to a peer. Hear
 
 ## Fix
 
-While the bytes of a frame keep arriving, the receiver delivers the last small append request again. A transport may duplicate any message, so the protocol is unchanged.
+For each 512 KiB of a frame, the receiver delivers the last small append request again. A transport may duplicate any message, so the protocol is unchanged.
 The follower's answers keep the leader in contact. Keep-alive frames repeat nothing, so a leader whose protocol has stopped is still replaced.
 
 A second connection for heartbeats was rejected. They would overtake the entry, and each rejection would make the leader send it again.

@@ -105,13 +105,19 @@ final class FleetCommand {
     CoordinatorClient client = coordinators.createClient();
     AtomicFiles.replaceFile(
         file,
-        draft ->
-            client.retryRequest(
-                TIMEOUT,
-                () -> {
-                  LedgerBackups.verifyArchive(client.downloadBackup(draft));
-                  return draft;
-                }));
+        draft -> {
+          CoordinatorClient.Request<Path> download =
+              () -> {
+                LedgerBackups.verifyArchive(client.downloadBackup(draft));
+                return draft;
+              };
+          try {
+            download.sendRequest();
+          } catch (IOException failure) {
+            // The first attempt can outlast TIMEOUT, as when its leader stalls.
+            client.retryRequest(TIMEOUT, download);
+          }
+        });
     System.out.println("saved " + file);
   }
 

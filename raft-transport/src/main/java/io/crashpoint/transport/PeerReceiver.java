@@ -7,12 +7,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,15 +21,16 @@ import org.slf4j.LoggerFactory;
 /**
  * The receiving end of a {@link PeerProtocol} connection. Any invalid frame closes it.
  *
- * <p>Heartbeats wait behind a large frame, which can take longer than an election timeout. So while
- * its bytes keep arriving, the last small append request is delivered again. A transport may
- * duplicate a message, and the answers keep the leader in contact too.
+ * <p>Heartbeats wait behind a large frame, which can take longer than an election timeout. So the
+ * last small append request is delivered again for each {@link #BYTES_PER_REPETITION} of it, as if
+ * the frame had been split. A transport may duplicate a message, and the answers keep the leader in
+ * contact too. A link that cannot carry those bytes in an election timeout still loses its leader.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerReceiver.class);
   private static final String DECODER_NAME = "frame-decoder";
-  private static final long REPETITION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+  private static final int BYTES_PER_REPETITION = 512 << 10;
   private static final int MAX_REPEATED_BYTES = 64 << 10;
 
   /** Takes the messages of authenticated peers. */
@@ -55,10 +56,8 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
   private int senderId;
   private Runnable heartbeatRepetition = () -> {};
 
-  /** The consecutive socket reads that have completed no frame; -1 within one that has. */
-  private long incompleteReadCount;
-
-  private long repetitionNanos;
+  /** The bytes that have arrived since the last frame or repetition. */
+  private long pendingBytes;
 
   private PeerReceiver(
       int nodeId,
@@ -89,25 +88,13 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
-    incompleteReadCount = -1;
+    pendingBytes = 0;
     switch (stage) {
       case HELLO -> handleHello(context, frame);
       case PROOF -> verifyProof(context.pipeline(), Objects.requireNonNull(transcript), frame);
       case MESSAGES -> deliverMessage(frame);
       case CLOSED -> {}
     }
-  }
-
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    long timeNanos = context.executor().ticker().nanoTime();
-    if (++incompleteReadCount <= 1) {
-      repetitionNanos = timeNanos + REPETITION_INTERVAL_NANOS;
-    } else if (stage == Stage.MESSAGES && timeNanos - repetitionNanos >= 0) {
-      repetitionNanos = timeNanos + REPETITION_INTERVAL_NANOS;
-      heartbeatRepetition.run();
-    }
-    context.fireChannelReadComplete();
   }
 
   @Override
@@ -149,6 +136,19 @@ public final class PeerReceiver extends SimpleChannelInboundHandler<ByteBuf> {
     pipeline.addFirst(PeerProtocol.createKeepAliveHandler());
     pipeline.replace(
         DECODER_NAME, DECODER_NAME, PeerProtocol.createFrameDecoder(PeerProtocol.MAX_FRAME_BYTES));
+    pipeline.addBefore(DECODER_NAME, null, new HeartbeatRepeater());
+  }
+
+  private final class HeartbeatRepeater extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      pendingBytes += ((ByteBuf) bytes).readableBytes();
+      context.fireChannelRead(bytes);
+      if (pendingBytes >= BYTES_PER_REPETITION && stage == Stage.MESSAGES) {
+        pendingBytes = 0;
+        heartbeatRepetition.run();
+      }
+    }
   }
 
   private void deliverMessage(ByteBuf frame) {

@@ -79,25 +79,23 @@ class PeerReceiverTest {
   }
 
   @Test
-  void repeatsHeartbeatOnlyWhileBytesOfLongFrameArrive() {
+  void repeatsHeartbeatOnceForEachHalfMebibyteOfLongFrame() {
     EmbeddedChannel channel = openChannel(peerKey, RECEIVER);
     channel.freezeTime();
     writeFrame(channel, encodeFrame(SENDER));
-    for (int count = 0; count < 3; count++) {
-      channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
-      channel.writeInbound(Unpooled.copyShort(0));
-      channel.writeInbound(Unpooled.copyShort(0));
-    }
+    channel.writeInbound(Unpooled.wrappedBuffer(new byte[1 << 20]));
     assertThat(received).as("after keep-alive frames").hasSize(1);
 
-    channel.writeInbound(Unpooled.copyInt(1 << 20));
-    for (int count = 0; count < 3; count++) {
-      channel.advanceTimeBy(100, TimeUnit.MILLISECONDS);
+    channel.writeInbound(Unpooled.copyInt(2 << 20));
+    for (int count = 0; count < 30; count++) {
+      channel.advanceTimeBy(50, TimeUnit.MILLISECONDS);
       channel.writeInbound(Unpooled.wrappedBuffer(new byte[1000]));
     }
-    channel.advanceTimeBy(1, TimeUnit.SECONDS);
-    channel.runPendingTasks();
+    assertThat(received).as("on a degraded link").hasSize(1);
 
+    for (int count = 0; count < 3; count++) {
+      channel.writeInbound(Unpooled.wrappedBuffer(new byte[512 << 10]));
+    }
     assertThat(received).hasSize(4).containsOnly(received.get(0));
   }
 

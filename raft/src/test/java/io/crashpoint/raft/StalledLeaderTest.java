@@ -15,21 +15,24 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Blocks each resource on the leader, and slows it on all nodes. The first timeout is 1 s. */
+/** Blocks each resource on the leader, and slows it on all nodes. */
 class StalledLeaderTest {
   private static final List<Integer> NODE_IDS = List.of(0, 1, 2);
   private static final RaftSettings SETTINGS =
       new RaftSettings(1000, 1 << 20, 0, 0, 256, 2, 10, 100, 1000, true);
 
   enum Resource {
-    LOG((member, delayMillis) -> member.logDelayMillis = delayMillis),
-    SNAPSHOT((member, delayMillis) -> member.snapshotDelayMillis = delayMillis),
-    STATE_MACHINE((member, delayMillis) -> member.applyDelayMillis = delayMillis);
+    LOG(1000, (member, delayMillis) -> member.logDelayMillis = delayMillis),
+    SNAPSHOT(6000, (member, delayMillis) -> member.snapshotDelayMillis = delayMillis),
+    STATE_MACHINE(1000, (member, delayMillis) -> member.applyDelayMillis = delayMillis);
+
+    final long firstTimeoutMillis;
 
     @SuppressWarnings("ImmutableEnumChecker") // The lambdas have no state.
     final ObjLongConsumer<TestCluster.Member> delaySetter;
 
-    Resource(ObjLongConsumer<TestCluster.Member> delaySetter) {
+    Resource(long firstTimeoutMillis, ObjLongConsumer<TestCluster.Member> delaySetter) {
+      this.firstTimeoutMillis = firstTimeoutMillis;
       this.delaySetter = delaySetter;
     }
   }
@@ -56,10 +59,10 @@ class StalledLeaderTest {
   @ParameterizedTest
   @EnumSource(Resource.class)
   void successorServesBackupThatBlockedLeaderCannot(Resource resource) throws IOException {
-    resource.delaySetter.accept(cluster.getMember(0), 5000);
+    resource.delaySetter.accept(cluster.getMember(0), resource.firstTimeoutMillis + 4000);
     CompletableFuture<InputStream> blockedBackup = cluster.getNode(0).openBackup();
 
-    cluster.runFor(900);
+    cluster.runFor(resource.firstTimeoutMillis - 100);
     assertThat(cluster.findLeader()).isZero();
     cluster.runFor(300);
 
@@ -75,12 +78,15 @@ class StalledLeaderTest {
   @EnumSource(Resource.class)
   void resourceThatIsSlowOnAllNodesMovesLeadershipOncePerNode(Resource resource)
       throws IOException {
-    setDelayOnAllNodes(resource, 1500);
+    setDelayOnAllNodes(resource, resource.firstTimeoutMillis * 3 / 2);
 
     int backupCount = 0;
     for (int attempt = 0; attempt < 10; attempt++) {
       CompletableFuture<InputStream> backup = cluster.getNode(cluster.awaitLeader()).openBackup();
-      cluster.runUntil(backup::isDone);
+      for (int second = 0; second < 200 && !backup.isDone(); second++) {
+        cluster.runFor(1000);
+      }
+      assertThat(backup).isDone();
       if (!backup.isCompletedExceptionally()) {
         backup.join().close();
         backupCount++;
@@ -90,6 +96,15 @@ class StalledLeaderTest {
 
     assertThat(backupCount).isGreaterThanOrEqualTo(10 - NODE_IDS.size());
     assertThat(countWonTerms()).isBetween(2, 1 + NODE_IDS.size());
+  }
+
+  @Test
+  void slowSnapshotCausesNoElection() throws IOException {
+    setDelayOnAllNodes(Resource.SNAPSHOT, 2000);
+
+    cluster.awaitResult(cluster.getNode(0).openBackup()).close();
+
+    assertThat(countWonTerms()).isOne();
   }
 
   @Test

@@ -16,6 +16,12 @@ public final class StallDetector {
   /** A node that leads without a stall for this many initial timeouts forgets its transfers. */
   private static final long RESET_TIMEOUTS = 100;
 
+  /**
+   * The snapshot executor's timeout is this many times longer. It delays no commit, and its syncs
+   * are large. A disk that blocks entirely also stalls the log.
+   */
+  private static final long SNAPSHOT_TIMEOUT_FACTOR = 6;
+
   private final NodeExecutors executors;
   private final long initialTimeoutMillis;
   private final long heartbeatIntervalMillis;
@@ -48,7 +54,8 @@ public final class StallDetector {
     return Math.max(
         Math.max(
             measureQueue(logTimer, executors.getLogQueue(), timeMillis, 0),
-            measureQueue(snapshotTimer, executors.getSnapshotQueue(), timeMillis, 0)),
+            measureQueue(snapshotTimer, executors.getSnapshotQueue(), timeMillis, 0)
+                / SNAPSHOT_TIMEOUT_FACTOR),
         measureQueue(applyTimer, executors.getApplyQueue(), timeMillis, finishedCallCount));
   }
 
