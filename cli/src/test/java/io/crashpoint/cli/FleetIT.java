@@ -365,7 +365,11 @@ final class FleetIT {
   private void assertFinishedCampaignIsDescribedTruly() throws Exception {
     Launcher launcher = fleet.getLauncher();
     String urls = fleet.getUrls();
-    CampaignStatus status = fleet.listCampaigns().get(0);
+    String id = fleet.listCampaigns().get(0).id();
+    CampaignStatus status =
+        fleet
+            .getClient()
+            .retryRequest(FleetCommand.TIMEOUT, () -> fleet.getClient().fetchStatus(id));
     assertThat(launcher.runCommand("fleet", "cancel", status.id(), "--coordinator", urls).output())
         .startsWith("nothing to cancel");
 
