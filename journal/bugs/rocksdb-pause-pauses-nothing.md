@@ -14,4 +14,8 @@ No pause was counted.
 
 ## Fix
 
-No flush runs during a pause, and a wait for one is a named error. Refusing only with a nonempty memtable still passed the faulty workload, because the harness flushes before each checkpoint. So a checkpoint during a pause is always refused.
+No flush runs during a pause, and a wait for one is a named error. A checkpoint with empty memtables waits for nothing, and succeeds as on the real engine.
+
+The workload that first showed this still passes. It is a `DurableState`, which the harness flushes before each capture, so its calls do not block on the real engine either.
+Refusing every checkpoint during a pause caught it, and was withdrawn: an independent model tester showed that a correct flush, pause and checkpoint then became an error.
+Capturing without that flush would break the order that workloads may rely on.

@@ -135,13 +135,9 @@ public final class Database {
         });
   }
 
-  /**
-   * Flushes before a checkpoint or a backup. A pause is refused even if the memtables are empty,
-   * because a workload's harness flushes first, and a library need not.
-   */
+  /** Flushes before a checkpoint or a backup. */
   void flushForExport() throws IOException {
     if (!options.isReadOnly()) {
-      flushQueue.requireUnpaused();
       requestFlush(listFamilies(), true);
     }
   }

@@ -212,6 +212,9 @@ public final class EdgeCaseProgram {
         new TestDatabase(root.resolve("live"), TestDatabase.createOptions(), 1)) {
       RocksDB database = store.database;
       database.pauseBackgroundWork();
+      results.recordOutcome(
+          "checkpoint without writes",
+          () -> Checkpoint.create(database).createCheckpoint(root + "/checkpoint"));
       store.putKey(0, withoutWal, "before");
       database.flush(new FlushOptions().setWaitForFlush(false));
       store.putKey(0, withoutWal, "after");

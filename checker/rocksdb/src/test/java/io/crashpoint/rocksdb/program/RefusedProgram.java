@@ -69,6 +69,7 @@ public final class RefusedProgram {
       case "hashed scan from start" -> scanHashedMemtable(root.resolve("hashed"), "fromStart");
       case "hashed scan from key" -> scanHashedMemtable(root.resolve("hashed"), "fromKey");
       case "paused checkpoint" -> {
+        database.put(key, key);
         database.pauseBackgroundWork();
         Checkpoint.create(database).createCheckpoint(root.resolve("checkpoint").toString());
       }
