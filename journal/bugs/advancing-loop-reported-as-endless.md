@@ -28,5 +28,5 @@ inconclusive unless they end within the budget. That includes an endless one tha
 The disk's fingerprint was tried first. It hashes bulk data by the identity of its write, so an endless rewrite of one byte was no longer a finding.
 
 The state also includes the bytes of each direct buffer that the garbage collector owns. Any other may have been freed, so a loop that reaches one is never reported.
-The values of a dependency's static fields cannot be compared, since parallel runs change them. Each assignment of one, and each use of a static atomic counter, changes the state instead
+The values of a dependency's static fields cannot be compared, since parallel runs change them. Each assignment of one, and each update of a static atomic counter, changes the state instead
 (`LongLoopTest.loopThatAdvancesOutsideTheComparedStateIsInconclusive`). A collection in such a field is still not seen.

@@ -15,4 +15,5 @@ ZooKeeper loops over the system properties, with preemption points. A node liste
 ## Fix
 
 A node lists a fixed set of names, the library's `-D` options, which a finding records, and the names that its target has set. Any other property can still be looked up.
+Under JUnit, a node also lists those that the test or its build tool has set without an option.
 Outside a node, where nothing is preempted, all are listed: a configuration library may substitute any of them in its static initializer.

@@ -21,6 +21,7 @@ import io.crashpoint.report.ReplayCommands;
 import io.crashpoint.report.ReportedFinding;
 import io.crashpoint.report.evidence.StoredText;
 import io.crashpoint.sandbox.TargetBundle;
+import io.crashpoint.sandbox.runtime.TargetProperties;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.Option;
@@ -49,6 +50,7 @@ public final class Crashpoint implements AutoCloseable {
   private final Path outputDirectory;
 
   Crashpoint(CrashpointTarget annotation, Class<?> testClass) {
+    TargetProperties.addTestProperties();
     classPath = new ClassPathBundle(annotation, testClass);
     build = Build.loadBuild(classPath.getBundle());
     outputDirectory = Path.of(annotation.outputDirectory());

@@ -3,6 +3,7 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crashpoint.sandbox.runtime.TargetProperties;
 import io.crashpoint.sandbox.runtime.ThreadMode;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -50,6 +51,27 @@ class JdkLeakTest {
   @Test
   void parsesExternalTypeThatTheTargetResolves() {
     assertThat(runProgram(1, "resolveExternalType")).isEqualTo("text");
+  }
+
+  @Test
+  void targetMayRefuseAnExternalTypeItself() {
+    assertThat(runProgram(1, "refuseExternalType")).isEqualTo("refused");
+  }
+
+  @Test
+  void nodeListsThePropertiesOfATest(@TempDir Path home) throws Exception {
+    System.setProperty("fixture.site", "east");
+    TargetProperties.addTestProperties();
+    try (LoadedTarget ownTarget = LoadedTarget.load(FixtureBundle.createBundle(home))) {
+      assertThat(
+              new FixtureNode(1)
+                  .callMethod(ownTarget, "GlobalStateLibrary.listPropertyNames")
+                  .toString())
+          .contains("fixture.site")
+          .doesNotContain("basedir", "surefire", "sun.");
+    } finally {
+      System.clearProperty("fixture.site");
+    }
   }
 
   @Test

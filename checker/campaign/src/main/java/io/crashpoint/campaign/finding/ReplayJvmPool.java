@@ -2,8 +2,8 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.ClassPaths;
-import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.explorer.execution.HeapEstimate;
+import io.crashpoint.sandbox.runtime.TargetProperties;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
@@ -180,7 +180,7 @@ public final class ReplayJvmPool implements AutoCloseable {
         .filter(name -> name.startsWith("jdk.incubator."))
         .forEach(name -> command.add("--add-modules=" + name));
     // A target lists these names. Their values, which may be secret, come with each request.
-    LibraryProperties.readProperties().keySet().forEach(name -> command.add("-D" + name));
+    TargetProperties.listLibraryNames().forEach(name -> command.add("-D" + name));
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());
     String classArchive = System.getProperty("crashpoint.archive");
     if (classArchive != null) {

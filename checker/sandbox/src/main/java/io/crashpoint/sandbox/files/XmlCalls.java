@@ -1,11 +1,14 @@
 package io.crashpoint.sandbox.files;
 
 import io.crashpoint.sandbox.runtime.Escapes;
+import io.crashpoint.sandbox.runtime.Replaces;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilderFactory;
+import javax.xml.parsers.ParserConfigurationException;
 import javax.xml.parsers.SAXParser;
 import javax.xml.stream.XMLInputFactory;
+import javax.xml.transform.TransformerConfigurationException;
 import javax.xml.transform.TransformerFactory;
 import javax.xml.transform.sax.SAXSource;
 import javax.xml.transform.stream.StreamSource;
@@ -65,7 +68,8 @@ public final class XmlCalls {
       factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
     } else if (parser instanceof SAXParser saxParser) {
       restrictAccess(saxParser.getXMLReader());
-    } else if (parser instanceof XMLReader reader) {
+    } else if (parser instanceof XMLReader reader
+        && !"".equals(reader.getProperty(XMLConstants.ACCESS_EXTERNAL_DTD))) {
       reader.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       reader.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
     } else if (parser instanceof XMLInputFactory factory) {
@@ -76,9 +80,31 @@ public final class XmlCalls {
     } else if (parser instanceof SchemaFactory factory) {
       factory.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       factory.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
-    } else if (parser instanceof Validator validator) {
+    } else if (parser instanceof Validator validator
+        && !"".equals(validator.getProperty(XMLConstants.ACCESS_EXTERNAL_DTD))) {
       validator.setProperty(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       validator.setProperty(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
+    }
+  }
+
+  /** Secure processing refuses files too, but yields to what {@link #restrictAccess} has set. */
+  @Replaces(DocumentBuilderFactory.class)
+  public static void setFeature(DocumentBuilderFactory factory, String name, boolean value)
+      throws ParserConfigurationException {
+    factory.setFeature(name, value);
+    if (value && name.equals(XMLConstants.FEATURE_SECURE_PROCESSING) && isJdkObject(factory)) {
+      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, "");
+    }
+  }
+
+  @Replaces(TransformerFactory.class)
+  public static void setFeature(TransformerFactory factory, String name, boolean value)
+      throws TransformerConfigurationException {
+    factory.setFeature(name, value);
+    if (value && name.equals(XMLConstants.FEATURE_SECURE_PROCESSING) && isJdkObject(factory)) {
+      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
+      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_STYLESHEET, "");
     }
   }
 

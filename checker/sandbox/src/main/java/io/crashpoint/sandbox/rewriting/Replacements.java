@@ -13,6 +13,7 @@ import io.crashpoint.sandbox.files.SimulatedRandomAccessFile;
 import io.crashpoint.sandbox.files.SimulatedStreamWriter;
 import io.crashpoint.sandbox.files.StreamCalls;
 import io.crashpoint.sandbox.files.UrlCalls;
+import io.crashpoint.sandbox.files.XmlCalls;
 import io.crashpoint.sandbox.management.EnvironmentCalls;
 import io.crashpoint.sandbox.management.FactoryCalls;
 import io.crashpoint.sandbox.management.ManagementCalls;
@@ -189,7 +190,8 @@ final class Replacements {
           StreamCalls.class,
           SerialFilters.class,
           SystemProperties.class,
-          UrlCalls.class);
+          UrlCalls.class,
+          XmlCalls.class);
 
   private Replacements() {}
 

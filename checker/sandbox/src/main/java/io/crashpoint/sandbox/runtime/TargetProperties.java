@@ -10,6 +10,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,13 @@ public final class TargetProperties extends Properties {
   private static final Pattern TOOL_PROPERTY =
       Pattern.compile("(org\\.gradle|surefire|maven|idea|junit|kotlinx)\\.");
 
+  /** What else the JDK, JNA and Surefire set in a test's JVM. */
+  private static final Pattern TEST_JVM_PROPERTY =
+      Pattern.compile(
+          "(apple|jna|jnidispatch|native|os|stdin)\\..*|(line|path)\\.separator|basedir|localRepository|test");
+
+  private static final Set<String> TEST_PROPERTY_NAMES = ConcurrentHashMap.newKeySet();
+
   /** The values that the JVM's properties had before any target changed them. */
   private static final Map<String, Optional<String>> ORIGINAL_VALUES = new ConcurrentHashMap<>();
 
@@ -57,9 +65,28 @@ public final class TargetProperties extends Properties {
       Optional.ofNullable(getJvmValue(name)).ifPresent(value -> super.put(name, value));
     }
     SystemProperties.HOST_PROPERTIES.forEach(super::put);
-    readLibraryOptions().keySet().stream()
-        .filter(name -> !isToolProperty(name))
-        .forEach(configuredNames::add);
+    configuredNames.addAll(listLibraryNames());
+  }
+
+  /** Returns the names of the JVM's properties with which the user configures the library. */
+  public static List<String> listLibraryNames() {
+    return Stream.concat(readLibraryOptions().keySet().stream(), TEST_PROPERTY_NAMES.stream())
+        .filter(name -> !isToolProperty(name) && getJvmValue(name) != null)
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Counts the present properties as the library's. A test or its build tool sets them without a
+   * {@code -D} option.
+   */
+  public static void addTestProperties() {
+    System.getProperties().stringPropertyNames().stream()
+        .filter(
+            name ->
+                !HOST_OPTION.matcher("-D" + name).lookingAt()
+                    && !TEST_JVM_PROPERTY.matcher(name).matches())
+        .forEach(TEST_PROPERTY_NAMES::add);
   }
 
   /** Returns the names that a node lists. */

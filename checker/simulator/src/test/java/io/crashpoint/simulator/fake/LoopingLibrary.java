@@ -104,6 +104,10 @@ public final class LoopingLibrary {
     while (SharedCounts.incrementAtomic()) {}
   }
 
+  public static void awaitSharedAtomic(Path directory) {
+    while (SharedCounts.readAtomic() >= 0) {}
+  }
+
   public static void countInOwnMetric(Path directory) {
     OwnCursor cursor = new OwnCursor();
     while (cursor.advancePosition()) {}

@@ -13,6 +13,10 @@ public final class SharedCounts {
     return ++count > 0;
   }
 
+  public static long readAtomic() {
+    return ATOMIC_COUNT.get();
+  }
+
   public static boolean incrementAtomic() {
     return ATOMIC_COUNT.incrementAndGet() > 0;
   }

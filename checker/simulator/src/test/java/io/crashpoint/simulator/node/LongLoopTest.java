@@ -83,19 +83,28 @@ class LongLoopTest {
   @ParameterizedTest
   @ValueSource(strings = {"countInSharedField", "countInSharedAtomic", "countInOwnMetric"})
   void loopThatAdvancesOutsideTheComparedStateIsInconclusive(String program) {
+    RunOutcome outcome = runWithSharedClass(program);
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void loopThatOnlyReadsASharedCounterIsHung() {
+    assertThat(runWithSharedClass("awaitSharedAtomic").violation().rule())
+        .isEqualTo(Rule.NODE_HUNG);
+  }
+
+  private static RunOutcome runWithSharedClass(String program) {
     LoadedTarget target =
         FakeRuns.loadTarget(
             "threads=executors\nsharedClasses=" + SharedCounts.class.getName(),
             List.of(LoopingLibrary.class, SharedCounts.class, OwnCursor.class));
     FakeTarget adapter = new FakeTarget(environment -> callProgram(target, program, environment));
 
-    RunOutcome outcome =
-        Simulation.runScenario(
-            target.withTarget(adapter),
-            FakeRuns.createScenario(SMALL_BUDGET + "steps: [settle, {write: 5}]"),
-            RunListener.NONE);
-
-    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
+    return Simulation.runScenario(
+        target.withTarget(adapter),
+        FakeRuns.createScenario(SMALL_BUDGET + "steps: [settle, {write: 5}]"),
+        RunListener.NONE);
   }
 
   @Test
