@@ -3,6 +3,7 @@ package io.crashpoint.ledger.replica;
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.LedgerImport;
+import io.crashpoint.raft.DirectorySummary;
 import io.crashpoint.raft.ExportOptions;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftNode;
@@ -129,10 +130,15 @@ public final class LedgerBackups {
   /** Refuses a source whose damaged log costs transactions, unless {@code acceptMissingEntries}. */
   public SortedSet<String> restoreDirectories(List<Path> sources, boolean acceptMissingEntries)
       throws IOException, InterruptedException {
-    exportDirectories(sources, acceptMissingEntries);
+    Path newest = exportDirectories(sources, acceptMissingEntries).directory();
+    int voterCount = Backups.readConfiguration(newest).voters().getSize();
+    Set<Path> distinctSources = new HashSet<>();
+    for (Path source : sources) {
+      distinctSources.add(source.toRealPath());
+    }
     return restoreWithIntactFiles(
         sources,
-        /* mayBeStale= */ acceptMissingEntries || 2 * sources.size() <= directories.size());
+        /* mayBeStale= */ acceptMissingEntries || 2 * distinctSources.size() <= voterCount);
   }
 
   /**
@@ -161,7 +167,7 @@ public final class LedgerBackups {
     return campaignIds;
   }
 
-  private void exportDirectories(List<Path> sources, boolean acceptMissingEntries)
+  private DirectorySummary exportDirectories(List<Path> sources, boolean acceptMissingEntries)
       throws IOException {
     Consumer<String> warningHandler = LoggerFactory.getLogger(LedgerBackups.class)::warn;
     Consumer<String> refusal =
@@ -172,7 +178,7 @@ public final class LedgerBackups {
         };
     Path backup = temporaryDirectory.resolve(LOG_ENTRY);
     Files.deleteIfExists(backup);
-    Backups.exportDirectories(
+    return Backups.exportDirectories(
         sources.stream().map(source -> source.resolve(ReplicatedDatabase.RAFT_DIRECTORY)).toList(),
         backup,
         new ExportOptions(

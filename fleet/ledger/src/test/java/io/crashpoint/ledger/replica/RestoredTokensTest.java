@@ -19,13 +19,13 @@ final class RestoredTokensTest {
 
   /** A {@code directoryCount} of 0 stands for a backup. */
   @ParameterizedTest
-  @CsvSource({"0, true", "1, true", "3, false"})
-  void revokesTokensUnlessMajorityIsRestored(int directoryCount, boolean expectedRevoked)
-      throws Exception {
+  @CsvSource({"0, 3, true", "1, 1, true", "2, 5, false"})
+  void revokesTokensUnlessMajorityIsRestored(
+      int directoryCount, int newMemberCount, boolean expectedRevoked) throws Exception {
     String hash = TeamTable.computeHash("token");
     Path archive = directory.resolve("backup.zip");
     try (TestReplicas source = new TestReplicas(directory.resolve("source"), 3);
-        TestReplicas restored = new TestReplicas(directory.resolve("restored"), 3)) {
+        TestReplicas restored = new TestReplicas(directory.resolve("restored"), newMemberCount)) {
       source.getBackups().formatDirectories();
       ReplicatedDatabase leader = source.startMembers();
       Ledger ledger = Ledger.wrapDatabase(leader);

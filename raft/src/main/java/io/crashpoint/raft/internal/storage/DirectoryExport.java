@@ -1,5 +1,6 @@
 package io.crashpoint.raft.internal.storage;
 
+import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.DirectorySummary;
 import io.crashpoint.raft.ExportOptions;
 import io.crashpoint.raft.LogEntry;
@@ -80,6 +81,13 @@ public final class DirectoryExport implements Closeable {
   /** See {@code NodeDirectories.verifySameHistory}. */
   public static void verifySameHistory(List<Path> directories) throws IOException {
     visitContents(directories, content -> {});
+  }
+
+  /** See {@code Backups.readConfiguration}. */
+  public static Configuration readConfiguration(Path directory) throws IOException {
+    try (DirectoryExport export = new DirectoryExport(directory)) {
+      return export.readContent().history().getConfiguration();
+    }
   }
 
   /** Reads each directory in turn, and refuses one whose log contradicts an earlier one's. */

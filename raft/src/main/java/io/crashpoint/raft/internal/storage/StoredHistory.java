@@ -1,5 +1,6 @@
 package io.crashpoint.raft.internal.storage;
 
+import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.LogEntry;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,16 @@ public record StoredHistory(
     return index == 0
         || index >= baseIndex
         || index >= Objects.requireNonNull(snapshot).getMetadata().termStarts().get(0).index();
+  }
+
+  /** Returns the newest configuration, committed or not. */
+  Configuration getConfiguration() {
+    for (int index = entries.size() - 1; index >= 0; index--) {
+      if (entries.get(index) instanceof LogEntry.ConfigurationChange change) {
+        return change.configuration();
+      }
+    }
+    return snapshot == null ? Configuration.EMPTY : snapshot.getMetadata().configuration();
   }
 
   long getTerm(long index) {
