@@ -23,6 +23,8 @@ A directory that 0.4.0 or 0.5.0 left in that state opens again. Recovery accepts
 
 Cutting at the block boundary first was rejected. The sectors of one block can persist separately, so zeros could still precede an intact record.
 
+A mutant whose bug needs a truncation in place brings that back in its patch.
+
 ## Cost
 
 A truncation copies up to one segment (8 MiB by default), needs that much free space, and syncs the directory.

@@ -26,7 +26,7 @@ class InterruptedRepairIT {
       steps: [{elect: B}, {write: 2}, {isolate: B}, {burst: {count: 9, nodes: B}},
         {elect: A}, {write: 1}, {heal: all}, {wait: 5s}]
       addressed_faults:
-        - {node: B, incarnation: 1, phase: follower, role: "#1426", call: truncate, occurrence: 1,
+        - {node: B, incarnation: 1, phase: follower, role: "log/N.log.tmp", call: write, occurrence: 1,
            kind: process-kill}
         - {node: B, incarnation: 2, phase: recovery, role: "#1426", call: data-sync, occurrence: 1,
            kind: power-loss, loss: "garbage-tail:%1$d"}
