@@ -98,6 +98,12 @@ class JdkLeakTest {
   }
 
   @Test
+  void nullReceiverGetsTheMessageOfTheJvm() {
+    assertThatThrownBy(() -> runProgram(1, "formatReceiver", new Object[] {null}))
+        .hasMessageContaining("Object.toString()");
+  }
+
+  @Test
   void conversionsInsideAndOutsideTheJdkAgree() {
     assertThat(runProgram(1, "formatInTwoWays")).isEqualTo(true);
   }

@@ -68,10 +68,8 @@ class MappedSegmentCheck {
       Sandbox.getCurrent().exitTask();
     }
 
-    assertThat(kinds)
-        .as("the extension and five stores")
-        .filteredOn(CallKind.WRITE::equals)
-        .hasSize(6);
+    assertThat(kinds).as("five stores").filteredOn(CallKind.WRITE::equals).hasSize(5);
+    assertThat(kinds).as("the extension").containsOnlyOnce(CallKind.TRUNCATE);
     DiskImage image = disk.captureState().createImage(DiskModel.LINUX, Loss.ALL);
     byte[] written = Files.readAllBytes(disk.getRoot().resolve("file"));
     assertThat(

@@ -51,10 +51,19 @@ public final class TextRewriter extends ClassVisitor {
           && descriptor.equals("()" + STRING)
           && (opcode == Opcodes.INVOKEINTERFACE
               || (opcode == Opcodes.INVOKEVIRTUAL && owner.equals("java/lang/Object")))) {
-        emitConversion("formatReceiver");
+        // The call stays, so that a null receiver gets the JVM's exception.
+        super.visitInsn(Opcodes.DUP);
+        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC,
+            RUNTIME_CLASS,
+            "correctText",
+            "(" + OBJECT + STRING + ")" + STRING,
+            false);
       } else if ((isToString || name.equals("append") || name.equals("valueOf"))
           && CONVERSIONS.matcher(owner + '.' + name + descriptor).matches()) {
-        emitConversion("formatValue");
+        super.visitMethodInsn(
+            Opcodes.INVOKESTATIC, RUNTIME_CLASS, "formatValue", "(" + OBJECT + ")" + STRING, false);
         if (name.equals("append")) {
           super.visitMethodInsn(
               opcode, owner, name, "(" + STRING + ")" + Type.getReturnType(descriptor), false);
@@ -62,11 +71,6 @@ public final class TextRewriter extends ClassVisitor {
       } else {
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
       }
-    }
-
-    private void emitConversion(String name) {
-      super.visitMethodInsn(
-          Opcodes.INVOKESTATIC, RUNTIME_CLASS, name, "(" + OBJECT + ")" + STRING, false);
     }
 
     @Override

@@ -7,7 +7,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.invoke.StringConcatException;
 import java.lang.invoke.StringConcatFactory;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,22 +20,19 @@ public final class PortableText {
 
   /** Stands for {@link String#valueOf(Object)}. */
   public static @Nullable String formatValue(@Nullable Object value) {
-    if (value != null && value.getClass().isHidden()) {
-      String name = value.getClass().getName();
-      int suffixIndex = name.indexOf(LAMBDA_SUFFIX);
-      if (suffixIndex >= 0) {
-        return name.substring(0, suffixIndex)
+    return value == null ? "null" : correctText(value, value.toString());
+  }
+
+  /** Returns the {@code text} that {@code value} gave, unless it is a lambda. */
+  public static @Nullable String correctText(Object value, @Nullable String text) {
+    Class<?> type = value.getClass();
+    int suffixIndex = type.isHidden() ? type.getName().indexOf(LAMBDA_SUFFIX) : -1;
+    return suffixIndex < 0
+        ? text
+        : type.getName().substring(0, suffixIndex)
             + LAMBDA_SUFFIX
             + '@'
             + Integer.toHexString(HashCodes.identityHashCode(value));
-      }
-    }
-    return String.valueOf(value);
-  }
-
-  /** Stands for {@link Object#toString}, which rejects null. */
-  public static @Nullable String formatReceiver(Object receiver) {
-    return formatValue(Objects.requireNonNull(receiver));
   }
 
   /** Stands for the method of {@link StringConcatFactory}, and converts the operands first. */
