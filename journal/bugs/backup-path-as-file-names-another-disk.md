@@ -14,4 +14,8 @@ The backup is on a disk of its own. A `File` keeps only the path's text, which t
 
 ## Fix
 
-A run that does not pass after such a call is an error that names it. The backup cannot be mounted inside the tool's disk, whose root is the new voter's data directory.
+A run that does not pass after a storage call through such a `File` is an error that names the conversion. The backup cannot be mounted inside the tool's disk, whose root is the new voter's data directory.
+
+## Failed attempts
+
+Counting the conversion itself hid every violation of a library that only reads the name of the `File`.

@@ -15,4 +15,8 @@ A caught `LinkageError` was forgotten, and a client's call turned every exceptio
 
 ## Fix
 
-A stall is an error if a running node caught a `LinkageError` during the stall or since its last progress. Static initializers and a start that succeeds may still probe for optional classes. A client's exception ends the run if it would do so on a node.
+A stall is an error if a running node caught a `LinkageError` during the stall, or if one has ended an executor's task since its last progress. Static initializers and a start that succeeds may still probe for optional classes. A client's exception ends the run if it would do so on a node.
+
+## Failed attempts
+
+Counting every such error since the last progress let one probe for an optional class hide a real stall.

@@ -14,4 +14,8 @@ Only writes, truncations, renames and deletions counted as changes.
 
 ## Fix
 
-Creations and links count too. An export may create an empty file whose name ends in the word `lock`, since a power loss can take a node's lock file.
+Creations and links count too. An export may create an empty file that it locks, since a power loss can take a node's lock file.
+
+## Failed attempts
+
+Recognizing a lock file by its name blamed a correct export for `export.lck`.

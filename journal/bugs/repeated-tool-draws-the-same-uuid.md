@@ -14,7 +14,7 @@ Every tool process had the incarnation number 0, which seeds its random draws, a
 
 ## Fix
 
-Each tool process of a run has a number of its own. Its clock starts at the cluster's time, and at least a second after the previous tool's end. Formatting in a restored cluster uses the negated cluster number.
+Each tool process of a run has a number of its own. Its clock starts at the cluster's time, and at least a second after the previous tool's end. The wall clocks of a restored cluster start after that of the last tool. Formatting in a restored cluster uses the negated cluster number.
 
 ## Cost
 

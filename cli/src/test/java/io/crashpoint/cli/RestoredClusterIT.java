@@ -110,6 +110,34 @@ class RestoredClusterIT {
   }
 
   @Test
+  void exportMayCreateAFileThatItLocks() {
+    assertPass(
+        runScript(
+            "steps: [{write: 5}, export, restore]",
+            Launcher.buildMutant("check-examples/export-locks-its-own-file")));
+  }
+
+  @Test
+  void restoredNodeStartsAfterItsTool() {
+    assertPass(
+        runScript(
+            "steps: [{write: 5}, back_up, restore, {write: 5}, export, restore]",
+            Launcher.buildMutant("check-examples/refuses-backward-clock")));
+  }
+
+  @Test
+  void fileNameOfABackupHidesNoViolation() {
+    assertViolation(
+        runScript(
+            "steps: [{write_sized: {bytes: 600KB, count: 4}}, {write: 5}, export, restore]",
+            Launcher.buildMutant(
+                "check-examples/restore-writes-one-batch",
+                "check-examples/restore-reads-file-name")),
+        Rule.CANNOT_RESTART,
+        "before the saved commit index");
+  }
+
+  @Test
   void fileOfABackupPathIsAnErrorAndNoViolation() {
     Path library = Launcher.buildMutant("check-examples/restore-opens-backup-as-file");
 

@@ -53,7 +53,7 @@ class WorkloadFilesIT {
     String statements =
         """
         try (var file = java.nio.channels.FileChannel.open(directory.resolve("values"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-          for (int count = 0; count < 4; count++) { file.write(java.nio.ByteBuffer.allocate(600)); file.force(true); }
+          for (int count = 0; count < 4; count++) { file.write(java.nio.ByteBuffer.wrap("x".repeat(600).getBytes())); file.force(true); }
         }
         """;
     List<String> effects = new ArrayList<>();

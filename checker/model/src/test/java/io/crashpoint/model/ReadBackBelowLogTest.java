@@ -8,6 +8,7 @@ import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
+import io.crashpoint.trace.Message;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.ProtocolProfile;
 import io.crashpoint.trace.RecoveredState;
@@ -121,6 +122,28 @@ class ReadBackBelowLogTest {
 
     assertThat(check.violation()).isNull();
     assertThat(check.data()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void lossOfAnEntryThatALaterLeaderMayHaveReplacedIsUnknown() {
+    recordEvent(
+        B, new Event.MessageSent(1, A, new Message(Message.Kind.APPEND_RESPONSE, 3, 5, 3, true)));
+    recordEvent(
+        B, new Event.MessageReceived(2, 2, new Message(Message.Kind.HEARTBEAT, 4, 0, 0, false)));
+
+    RecoveryCheck check = checkRecovery(4, 4, states.get(4), VOTERS);
+
+    assertThat(check.violation()).isNull();
+    assertThat(List.of(check.data(), check.voters())).containsOnly(Answer.UNKNOWN);
+  }
+
+  @Test
+  void leaderWithoutTheEntriesThatItAppliedIsUnknown() {
+    RecoveredState empty =
+        new RecoveredState(3, A, null, 1, List.of(), 0, 0, 0, VOTERS, StateDigest.EMPTY);
+
+    assertThat(validator.checkRecovery(validator.captureObligation(A), empty).data())
+        .isEqualTo(Answer.UNKNOWN);
   }
 
   @Test

@@ -33,6 +33,11 @@ final class ApplyRules {
   void checkApplied(NodeState node, Event.Applied event) {
     model.recordPrecondition(Precondition.APPLY);
     long previousIndex = node.apply.index;
+    if (node.leadership != null) {
+      // No message shows whether the commit counted the leader's own copy.
+      node.promises.possiblyCountedIndex =
+          Math.max(node.promises.possiblyCountedIndex, event.index());
+    }
     node.apply.index = event.index();
     node.apply.progressIndex = Math.max(node.apply.progressIndex, event.index());
     if (event.equals(history.commands.get(event.index()))

@@ -170,6 +170,8 @@ final class PromiseRules {
     node.raiseTerm(term);
     node.promises.raiseVote(new Vote(term, NodeSet.NO_NODE));
     Acknowledgement previous = node.promises.acknowledgement;
+    node.promises.possiblyCountedIndex =
+        term > previous.term() ? 0 : node.promises.possiblyCountedIndex;
     long savedIndex =
         Math.max(previous.savedIndex(), Math.min(message.index(), history.getSavedIndex(term)));
     long index =
@@ -184,6 +186,8 @@ final class PromiseRules {
     Acknowledgement previous = node.promises.acknowledgement;
     if (node.vote.leaderMessageTerm > previous.term() && previous.index() > previous.savedIndex()) {
       long savedIndex = getSavedPart(history, previous);
+      node.promises.possiblyCountedIndex =
+          Math.max(node.promises.possiblyCountedIndex, previous.index());
       node.promises.acknowledgement = new Acknowledgement(previous.term(), savedIndex, savedIndex);
     }
   }

@@ -47,6 +47,12 @@ public final class Promises {
   public Acknowledgement acknowledgement = Acknowledgement.NONE;
 
   /**
+   * The last entry that the node may have had to keep beyond {@link #acknowledgement}, or 0: one
+   * that it applied as a leader, or that a later leader may have replaced.
+   */
+  public long possiblyCountedIndex;
+
+  /**
    * The upper bounds beside the current log: truncated logs and peers' snapshots. Immutable; null
    * if a gap or a replaced disk leaves the disk's content unbounded.
    */
@@ -67,6 +73,7 @@ public final class Promises {
     vote = original.vote;
     snapshotIndex = original.snapshotIndex;
     acknowledgement = original.acknowledgement;
+    possiblyCountedIndex = original.possiblyCountedIndex;
     otherHistories = original.otherHistories;
     requestedVotes = original.requestedVotes;
   }

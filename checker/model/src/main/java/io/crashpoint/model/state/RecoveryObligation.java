@@ -33,6 +33,9 @@ public final class RecoveryObligation {
   public final Acknowledgement acknowledgement;
   public final long acknowledgedSnapshotIndex;
 
+  /** No bound: a history that ends below it may or may not have lost an entry that counted. */
+  public final long possiblyCountedIndex;
+
   /** The upper bounds; null if unknown. */
   public final @Nullable Entry tip;
 
@@ -71,6 +74,7 @@ public final class RecoveryObligation {
     vote = promises.vote;
     acknowledgement = promises.acknowledgement;
     acknowledgedSnapshotIndex = promises.snapshotIndex;
+    possiblyCountedIndex = promises.possiblyCountedIndex;
     appliedIndex = state.apply.progressIndex;
     installIndex = state.apply.installIndex;
     tip = state.log.tip;

@@ -96,13 +96,10 @@ public final class PathCalls {
     if (fileSystem instanceof DiskFileSystem
         && !fileSystem.equals(FORWARDING_FILE_SYSTEM)
         && !fileSystem.equals(getDefault())) {
-      // The caller may need only the name, so this matters only if the run does not pass.
+      // The caller may need only the name, so this matters only if a storage call uses it.
       Sandbox.getCurrent()
           .getRunState()
-          .recordDeniedAccess(
-              "Path.toFile of "
-                  + path
-                  + ", which is on another disk than that of the process; use java.nio.file.Files");
+          .recordForeignFile(path.toAbsolutePath().normalize().toString());
     }
     return new File(path.toString());
   }

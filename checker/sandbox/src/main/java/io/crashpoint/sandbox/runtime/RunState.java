@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class RunState {
   private long temporaryNameCount;
   private long offeredHashSeed;
   private @Nullable String deniedAccess;
+  private final Set<String> foreignFilePaths = new TreeSet<>();
   long hashSalt;
   boolean isLogDiscarded;
   boolean assertionsEnabled;
@@ -113,7 +116,28 @@ public final class RunState {
     return hashSeed;
   }
 
-  public void recordDeniedAccess(String description) {
+  /** Records that {@code absolutePath}, of another disk than the process's, became a File. */
+  public void recordForeignFile(String absolutePath) {
+    foreignFilePaths.add(absolutePath);
+  }
+
+  public void clearForeignFiles() {
+    foreignFilePaths.clear();
+  }
+
+  /** Records a denied access if a storage call on {@code path} may be meant for another disk. */
+  public void checkForeignFileAccess(String path) {
+    for (String foreignPath : foreignFilePaths) {
+      if (foreignPath.equals("/") || ("/" + path + "/").startsWith(foreignPath + "/")) {
+        recordDeniedAccess(
+            "Path.toFile of "
+                + foreignPath
+                + ", which is on another disk than that of the process; use java.nio.file.Files");
+      }
+    }
+  }
+
+  void recordDeniedAccess(String description) {
     deniedAccess = Objects.requireNonNullElse(deniedAccess, description);
   }
 

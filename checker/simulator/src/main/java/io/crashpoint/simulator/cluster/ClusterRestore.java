@@ -13,9 +13,15 @@ import java.util.Map;
  * @param imagesByVoter the disks that the restore tool wrote
  * @param survivors the {@link NodeSet} of the earlier cluster that keeps running
  * @param connected whether each cluster also receives the packets of the other
+ * @param wallClockOffsetMillis that of the new machines, whose clocks must not be behind their
+ *     files
  */
 public record ClusterRestore(
-    RunContext context, Map<Integer, DiskImage> imagesByVoter, long survivors, boolean connected) {
+    RunContext context,
+    Map<Integer, DiskImage> imagesByVoter,
+    long survivors,
+    boolean connected,
+    long wallClockOffsetMillis) {
   /** Returns the new cluster, which takes over the pending faults. No node has started. */
   public Cluster createCluster(Cluster earlier, Recorder recorder) {
     Cluster cluster = new Cluster(context, recorder, earlier.removeFaultInjector());
@@ -24,6 +30,7 @@ public record ClusterRestore(
       ClusterNode earlierNode = earlier.getNode(node.getId());
       node.continueIncarnations(earlierNode);
       node.getDisk().markRestored();
+      node.moveWallClock(wallClockOffsetMillis);
       if (!NodeSet.contains(survivors, node.getId())) {
         earlierNode.getExits().retireNode();
         earlierNode.releaseResources();

@@ -41,6 +41,10 @@ final class RecentExceptions {
   private static final Pattern POOL_CLASSES =
       Pattern.compile("(?!java\\.).*\\.concurrent\\.(ThreadPoolExecutor|ForkJoinPool)");
 
+  /** The frames between a handler and {@link #addCaught}. */
+  private static final Pattern REPORTING_CLASSES =
+      Pattern.compile("io\\.crashpoint\\.(simulator\\.node|sandbox)\\..*");
+
   private static final Set<String> EXPECTED_EXCEPTION_NAMES =
       Set.of("CancellationException", "RejectedExecutionException");
 
@@ -62,6 +66,10 @@ final class RecentExceptions {
 
   private @Nullable Throwable uncaught;
   private @Nullable CaughtException linkageError;
+
+  /** Since the last progress. The rest of the task that it ended has not run. */
+  private @Nullable Throwable taskLinkageError;
+
   private long progressMicros;
 
   /** The first unchecked exceptions since the node last applied a command. */
@@ -88,6 +96,9 @@ final class RecentExceptions {
     caught.addFirst(entry);
     if (exception instanceof LinkageError) {
       linkageError = entry;
+      if (isCaughtByExecutor()) {
+        taskLinkageError = exception;
+      }
     }
     if (caught.size() > MAX_EXCEPTION_COUNT) {
       caught.removeLast();
@@ -96,6 +107,17 @@ final class RecentExceptions {
         && isUnchecked(FailureClassifier.findRootCause(exception))) {
       fatalCandidates.add(entry);
     }
+  }
+
+  private static boolean isCaughtByExecutor() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .map(StackWalker.StackFrame::getClassName)
+                    .dropWhile(name -> REPORTING_CLASSES.matcher(name).matches())
+                    .limit(1)
+                    .anyMatch(name -> name.contains(".concurrent.")));
   }
 
   /** A static initializer catches exceptions to find out what the JVM supports. */
@@ -121,17 +143,19 @@ final class RecentExceptions {
       }
     }
     fatalCandidates.clear();
+    taskLinkageError = null;
     progressMicros = context.queue().getNowMicros();
   }
 
   /**
-   * Throws if a class did not link since {@code startMicros}, or since the last progress. The
-   * library may have a fallback, but a stall then shows no bug.
+   * Throws if a class did not link since {@code startMicros}, or ended a task since the last
+   * progress. The library may have a fallback, but a stall then shows no bug.
    */
   void requireLinkedClasses(long startMicros) {
-    if (linkageError != null
-        && linkageError.timeMicros() >= Math.min(startMicros, progressMicros)) {
+    if (linkageError != null && linkageError.timeMicros() >= startMicros) {
       FailureClassifier.throwRunError(linkageError.exception());
+    } else if (taskLinkageError != null) {
+      FailureClassifier.throwRunError(taskLinkageError);
     }
   }
 

@@ -1,9 +1,7 @@
 package io.crashpoint.simulator.restore;
 
-import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
-import io.crashpoint.disk.device.SimulatedDisk;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.model.state.Quorums;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
@@ -23,29 +21,15 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
 import io.crashpoint.trace.RecoveredState;
 import java.io.ByteArrayInputStream;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the steps that save a backup. Each method returns why its step is incomplete, or null. */
 final class BackupSteps {
-  private static final Pattern LOCK_FILE_PATH = Pattern.compile("(?i).*\\block");
   private static final String DAMAGED = "a node may hold damaged data";
-
-  private static final Set<CallKind> CHANGING_CALLS =
-      Set.of(
-          CallKind.CREATE,
-          CallKind.CREATE_DIRECTORY,
-          CallKind.LINK,
-          CallKind.WRITE,
-          CallKind.TRUNCATE,
-          CallKind.RENAME,
-          CallKind.DELETE);
 
   private final RunContext context;
   private final ConsensusGroup group;
@@ -136,12 +120,13 @@ final class BackupSteps {
 
     nodes.forEach(node -> node.getExits().killProcess());
     tools.recordAction(new Event.BackupStarted(true));
-    List<StorageCall> changes = new ArrayList<>();
+    List<ExportedDisk> disks = new ArrayList<>();
     List<DiskImage> images = nodes.stream().map(ClusterNode::captureImage).toList();
-    ToolProcess.Result result = step.mixed() ? exportWithOldDisks(images, changes) : null;
+    ToolProcess.Result result = step.mixed() ? exportWithOldDisks(images, disks) : null;
     if (result == null || !(result.returned() || result.hung())) {
-      result = replaceFile(createExportCall(images, changes));
+      result = replaceFile(createExportCall(images, disks));
     }
+    List<StorageCall> changes = disks.stream().flatMap(ExportedDisk::streamChanges).toList();
     if (!changes.isEmpty()) {
       String problem =
           "the export changed a node's directory by a "
@@ -155,42 +140,25 @@ final class BackupSteps {
 
   /** The tool may refuse the directories of the earlier cluster, or ignore them. */
   private ToolProcess.@Nullable Result exportWithOldDisks(
-      List<DiskImage> images, List<StorageCall> changes) {
+      List<DiskImage> images, List<ExportedDisk> disks) {
     if (operator.earlier == null || !tools.hasFeature(Feature.CLUSTER_IDENTITY)) {
       return null;
     }
     Stream<DiskImage> oldImages =
         operator.earlier.imagesByNode().values().stream().filter(image -> !image.isDamaged());
-    return replaceFile(
-        createExportCall(Stream.concat(oldImages, images.stream()).toList(), changes));
+    return replaceFile(createExportCall(Stream.concat(oldImages, images.stream()).toList(), disks));
   }
 
   /** Each attempt is a new process, so it gets disks without the locks of the last one. */
-  private ToolProcess.Call createExportCall(List<DiskImage> images, List<StorageCall> changes) {
-    return root ->
-        tools
-            .getTools()
-            .exportDirectories(
-                images.stream().map(image -> mountDisk(image, changes)).toList(),
-                root.resolve(BackupFile.NAME));
-  }
-
-  /** Returns the root of a copy of {@code image} that adds its changes to {@code changes}. */
-  private static Path mountDisk(DiskImage image, List<StorageCall> changes) {
-    return new SimulatedDisk(
-            image,
-            call -> {
-              if (CHANGING_CALLS.contains(call.kind()) && !isLockFileCreation(call)) {
-                changes.add(call);
-              }
-              return null;
-            })
-        .getRoot();
-  }
-
-  /** A tool may lock a directory whose lock file a power loss has taken. */
-  private static boolean isLockFileCreation(StorageCall call) {
-    return call.kind() == CallKind.CREATE && LOCK_FILE_PATH.matcher(call.path()).matches();
+  private ToolProcess.Call createExportCall(List<DiskImage> images, List<ExportedDisk> disks) {
+    return root -> {
+      List<ExportedDisk> copies = images.stream().map(ExportedDisk::new).toList();
+      disks.addAll(copies);
+      tools
+          .getTools()
+          .exportDirectories(
+              copies.stream().map(ExportedDisk::getRoot).toList(), root.resolve(BackupFile.NAME));
+    };
   }
 
   private ToolProcess.Result replaceFile(ToolProcess.Call call) {
@@ -240,7 +208,10 @@ final class BackupSteps {
                 tools.createRestoredScenario(voters),
                 voter,
                 result.image(),
-                new NodeTime(1, context.queue().getNowMicros(), 0))
+                new NodeTime(
+                    1,
+                    operator.getNextToolStartMicros(context.queue().getNowMicros()),
+                    operator.getWallClockOffsetMillis()))
             .state();
     return state != null && group.getValidator().isPermittedInBackup(state);
   }

@@ -1,10 +1,12 @@
 package io.crashpoint.simulator.restore;
 
 import io.crashpoint.disk.device.DiskImage;
+import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.fault.FaultInjector;
+import io.crashpoint.simulator.run.RunContext;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,7 @@ public final class Operator {
   private final List<ArmedFault<Step.RestoreFault>> armedFaults = new ArrayList<>();
   private int toolProcessCount;
   private long earliestToolStartMicros;
+  private long wallClockOffsetMillis;
   BackupFile backup = BackupFile.ABSENT;
   boolean backupSaved;
   @Nullable EarlierCluster earlier;
@@ -36,6 +39,29 @@ public final class Operator {
   /** Returns the virtual time at which a tool starts, if the cluster's is {@code nowMicros}. */
   long getNextToolStartMicros(long nowMicros) {
     return Math.max(nowMicros, earliestToolStartMicros);
+  }
+
+  /**
+   * Returns how far the wall clocks of the tools, and of the newest cluster, have been advanced.
+   */
+  long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
+  }
+
+  /**
+   * The tools have run while the cluster's time stood still. This advances the wall clocks past all
+   * that they wrote, even on the fastest clock.
+   */
+  void advanceWallClocks(RunContext context) {
+    long nowMicros = context.queue().getNowMicros();
+    long ratePercent =
+        (100 + context.getSetting(EnvironmentSettings.CLOCK_SKEW_PERCENT))
+            * context.target().getTarget().getTimeScale();
+    wallClockOffsetMillis +=
+        (getNextToolStartMicros(nowMicros) - nowMicros)
+            * ratePercent
+            / (100 * ValueType.MILLISECOND);
+    earliestToolStartMicros = 0;
   }
 
   void recordToolEnd(long endMicros) {

@@ -110,6 +110,7 @@ public final class RestoreSteps {
     }
 
     operator.disarmFaults(cluster.getFaultInjector());
+    operator.advanceWallClocks(context);
     operator.earlier = new Operator.EarlierCluster(cluster, oldImages);
     tools.recordAction(new Event.ClusterRestored(new Configuration(voters, 0, 0)));
     restore =
@@ -117,7 +118,8 @@ public final class RestoreSteps {
             context.withDeployment(context.target(), tools.createRestoredScenario(voters)),
             images,
             group.resolveNodes(step.survivors()),
-            canConnectClusters());
+            canConnectClusters(),
+            operator.getWallClockOffsetMillis());
     return null;
   }
 

@@ -8,6 +8,7 @@ import io.crashpoint.disk.StorageCall;
 import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.disk.device.DiskState;
 import io.crashpoint.disk.device.SimulatedDisk;
+import io.crashpoint.sandbox.runtime.RunState;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.scenario.step.Mask;
@@ -54,6 +55,8 @@ final class ToolProcess implements IncarnationHost {
       List<RestoredDisk.ToolCall> calls) {}
 
   private final ClusterNode node;
+  private final RunState runState;
+  private final long wallClockOffsetMillis;
   private final Incarnation process;
   private final Step.@Nullable InterruptTool fault;
   private final List<RestoredDisk.ToolCall> calls = new ArrayList<>();
@@ -65,13 +68,17 @@ final class ToolProcess implements IncarnationHost {
 
   private ToolProcess(
       RunContext context,
+      Operator operator,
       ClusterNode node,
-      int incarnationNumber,
       DiskImage image,
       Step.@Nullable InterruptTool fault) {
     this.fault = fault;
     this.node = node;
-    process = new Incarnation(context, this, node.getId(), incarnationNumber, image);
+    runState = context.sandbox().getRunState();
+    runState.clearForeignFiles();
+    wallClockOffsetMillis = operator.getWallClockOffsetMillis();
+    process =
+        new Incarnation(context, this, node.getId(), operator.allocateToolIncarnation(), image);
   }
 
   /** Runs {@code call} on {@code image} while the cluster's time stands still. */
@@ -85,8 +92,7 @@ final class ToolProcess implements IncarnationHost {
     RunContext ownContext = context.withNewQueue();
     long startMicros = operator.getNextToolStartMicros(context.queue().getNowMicros());
     ownContext.queue().advanceTime(startMicros);
-    ToolProcess tool =
-        new ToolProcess(ownContext, node, operator.allocateToolIncarnation(), image, fault);
+    ToolProcess tool = new ToolProcess(ownContext, operator, node, image, fault);
     tool.process.submitTask(
         () -> {
           call.callTool(tool.process.getDataDirectory());
@@ -154,6 +160,7 @@ final class ToolProcess implements IncarnationHost {
 
   @Override
   public @Nullable IoFault interceptCall(StorageCall call) {
+    runState.checkForeignFileAccess(call.path());
     if (!call.kind().isMutation()) {
       return null;
     }
@@ -167,6 +174,11 @@ final class ToolProcess implements IncarnationHost {
       endProcess();
     }
     return faultInjected ? error : null;
+  }
+
+  @Override
+  public long getWallClockOffsetMillis() {
+    return wallClockOffsetMillis;
   }
 
   @Override

@@ -153,10 +153,23 @@ class ClientLevelTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"missing-class, codec/Names", "invalid-client-setting, client_pool_size"})
+  @CsvSource({
+    "missing-class, codec/Names",
+    "task-lacks-class-once, codec/Names",
+    "invalid-client-setting, client_pool_size"
+  })
   void caughtErrorOfTheBundleIsNoStall(String bug, String expectedText) {
     assertThatThrownBy(() -> runScript(1, bug, "[{write: 3}]", RunListener.NONE))
         .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void probeForAnOptionalClassHidesNoStall() {
+    assertThat(
+            runScript(1, "probes-once-and-refuses", "[{write: 3}]", RunListener.NONE)
+                .violation()
+                .rule())
+        .isEqualTo(Rule.NO_PROGRESS);
   }
 
   /** The server acknowledges the change, and keeps its data on A. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
 
 /** A key-value server whose node A holds all data. Other nodes forward their requests to it. */
 public class FakeServer implements ServerTarget {
@@ -31,6 +32,7 @@ public class FakeServer implements ServerTarget {
   private static final String REFUSAL = "!";
   private static final Map<String, String> FIRST_ADDRESSES = new TreeMap<>();
   private static int readCount;
+  private static int probeCount;
 
   @Override
   public SortedMap<String, List<String>> getSettingChoices() {
@@ -112,6 +114,22 @@ public class FakeServer implements ServerTarget {
       } catch (Throwable exception) {
         return REFUSAL;
       }
+    }
+    if (bug.equals("probes-once-and-refuses")) {
+      if (++probeCount == 1) {
+        applyRequest(log, request, "missing-class");
+      }
+      return REFUSAL;
+    }
+    if (bug.equals("task-lacks-class-once")) {
+      if (++probeCount == 1) {
+        new FutureTask<Void>(
+                () -> {
+                  throw new NoClassDefFoundError("codec/Names");
+                })
+            .run();
+      }
+      return REFUSAL;
     }
     boolean oversized = bug.contains("size-limit") && request.length() > MAX_REQUEST_LENGTH;
     if (oversized && bug.equals("size-limit")) {

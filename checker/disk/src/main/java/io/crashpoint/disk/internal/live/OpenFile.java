@@ -68,6 +68,12 @@ public final class OpenFile {
     return inode;
   }
 
+  /** Records that the caller requests a lock, and returns the file's present ones. */
+  public List<FileLock> recordLockRequest() {
+    volume.lockedPaths.add(inode.path);
+    return inode.locks;
+  }
+
   /** Returns the locks that all handles hold on this file. */
   public List<FileLock> getLocks() {
     return inode.locks;
