@@ -138,7 +138,9 @@ public final class LedgerBackups {
     }
     return restoreWithIntactFiles(
         sources,
-        /* mayBeStale= */ acceptMissingEntries || 2 * distinctSources.size() <= voterCount);
+        /* mayBeStale= */ acceptMissingEntries
+            || voterCount == 0
+            || 2 * distinctSources.size() <= voterCount);
   }
 
   /**

@@ -31,8 +31,11 @@ final class RestoredTokensTest {
       Ledger ledger = Ledger.wrapDatabase(leader);
       ledger.migrateSchema();
       ledger.teams().createToken(new TeamToken.Request(hash, "payments", false));
-      try (OutputStream output = Files.newOutputStream(archive)) {
-        leader.writeBackup(output);
+      // Without the backup's snapshot, only the hard state names the voters.
+      if (directoryCount == 0) {
+        try (OutputStream output = Files.newOutputStream(archive)) {
+          leader.writeBackup(output);
+        }
       }
       int leaderId = leader.getMembership().memberId();
       source.close();

@@ -86,7 +86,10 @@ public final class DirectoryExport implements Closeable {
   /** See {@code Backups.readConfiguration}. */
   public static Configuration readConfiguration(Path directory) throws IOException {
     try (DirectoryExport export = new DirectoryExport(directory)) {
-      return export.readContent().history().getConfiguration();
+      return export
+          .readContent()
+          .history()
+          .getConfiguration(export.offline.readHardState().initialVoters());
     }
   }
 

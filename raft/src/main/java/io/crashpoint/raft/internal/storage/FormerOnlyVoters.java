@@ -1,7 +1,6 @@
 package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.Configuration;
-import io.crashpoint.raft.LogEntry;
 import io.crashpoint.raft.NodeSet;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -44,17 +43,7 @@ public final class FormerOnlyVoters {
   }
 
   private static boolean isOnlyVoter(HardState state, StoredHistory history) {
-    SnapshotReader snapshot = history.snapshot();
-    Configuration configuration =
-        snapshot == null
-            ? Configuration.ofVoters(state.initialVoters())
-            : snapshot.getMetadata().configuration();
-    for (LogEntry entry : history.entries()) {
-      if (entry instanceof LogEntry.ConfigurationChange change
-          && (snapshot == null || change.index() > snapshot.getMetadata().index())) {
-        configuration = change.configuration();
-      }
-    }
+    Configuration configuration = history.getConfiguration(state.initialVoters());
     return !state.stamp().catchingUp() && configuration.voters().equals(NodeSet.of(state.nodeId()));
   }
 }

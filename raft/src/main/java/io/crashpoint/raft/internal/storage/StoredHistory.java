@@ -2,6 +2,7 @@ package io.crashpoint.raft.internal.storage;
 
 import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.LogEntry;
+import io.crashpoint.raft.NodeSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +36,16 @@ public record StoredHistory(
   }
 
   /** Returns the newest configuration, committed or not. */
-  Configuration getConfiguration() {
+  Configuration getConfiguration(NodeSet initialVoters) {
     for (int index = entries.size() - 1; index >= 0; index--) {
-      if (entries.get(index) instanceof LogEntry.ConfigurationChange change) {
+      if (entries.get(index) instanceof LogEntry.ConfigurationChange change
+          && (snapshot == null || change.index() > snapshot.getMetadata().index())) {
         return change.configuration();
       }
     }
-    return snapshot == null ? Configuration.EMPTY : snapshot.getMetadata().configuration();
+    return snapshot == null
+        ? Configuration.ofVoters(initialVoters)
+        : snapshot.getMetadata().configuration();
   }
 
   long getTerm(long index) {
