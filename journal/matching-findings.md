@@ -19,5 +19,6 @@ A differing name counts as evidence of another bug only if the build still has t
 ## Earlier builds
 
 One id covered the bug of an earlier release and its return. The gate's replays, variants, search and baseline, and the mutes, would each have had to track which build a run began on.
-Instead, `UpgradeTrial` repeats a violating run without its earlier build, and marks the signature if that run lacks it.
-A bug of the build under test gets a second signature if that trial misses it. A mute or a `bugs` entry of the plain signature covers both.
+Instead, `UpgradeTrial` marks the signature of a cause that may lie in the earlier build. A cause whose calls the node made after its upgrade does not.
+Any other is marked unless the run without the earlier build shows it too. That trial alone was not enough: it usually misses the run's faults, which gave most bugs two signatures.
+A stall, or a bug of both builds, can still have both. A mute or a `bugs` entry of the plain signature covers them.

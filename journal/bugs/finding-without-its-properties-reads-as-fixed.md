@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `MissingEvidenceIT.aPassWithoutTheRecordedPropertiesIsNoFix`
+- Test: `MissingEvidenceIT.aPassWithoutAPropertyThatTheTargetMayReadIsNoFix`
 
 ## Symptom
 
@@ -14,4 +14,4 @@ A finding file recorded no system properties.
 
 ## Fix
 
-Its header has `system_properties`, with each name and a hash of its value. A pass with another value is no fix. Files of earlier releases lack the key, and are judged as before.
+Its header has `system_properties`, with each name and a hash of its value. A pass with another value is no fix, if the jars hold that name or a prefix of it. A first version compared every option, so that a CI job's build number prevented each fix. Files of earlier releases lack the key, and are judged as before.

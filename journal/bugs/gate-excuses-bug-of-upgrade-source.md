@@ -14,4 +14,4 @@ The old build's runs also start on the release, and showed the release's bug und
 
 ## Fix
 
-A violation that needs the earlier build has [a signature of its own](../matching-findings.md#earlier-builds). That costs one more run for each violating run of an upgrade.
+A violation that needs the earlier build has [a signature of its own](../matching-findings.md#earlier-builds). That costs one or two more runs for each violating run of an upgrade.

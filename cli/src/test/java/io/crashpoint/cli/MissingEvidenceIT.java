@@ -73,27 +73,33 @@ class MissingEvidenceIT {
   }
 
   @Test
-  void aPassWithoutTheRecordedPropertiesIsNoFix() throws IOException {
-    Launcher withProperty =
+  void aPassWithoutAPropertyThatTheTargetMayReadIsNoFix() throws IOException {
+    Path target = RaftVariantBundle.createBundle(directory, PropertyReadingTarget.class);
+    Launcher recorder =
         new Launcher(
-            directory, Map.of("JAVA_OPTS", "-Xmx1g -XX:TieredStopAtLevel=1 -Dreplica.mode=fast"));
-    withProperty.writeFile("campaign.yaml", CAMPAIGN);
-    withProperty
-        .runCommand(
-            "check",
-            "campaign.yaml",
-            "--library",
-            Launcher.buildMutant(BUG),
-            "--fail-fast",
-            "--output",
-            "out")
+            directory,
+            Map.of("JAVA_OPTS", "-Xmx1g -XX:TieredStopAtLevel=1 -Dreplica.fast=true -Dci.job=41"));
+    recorder.writeFile(
+        "campaign.yaml",
+        "runs: 1\nstrategy: random\nsteps: [{write: 1}, {crash: {nodes: B, kind: process-kill}}, {restart: B}]");
+    recorder
+        .runCommand("check", "campaign.yaml", "--target", target, "--fail-fast", "--output", "out")
         .assertStatus(1);
     String file =
-        "out/findings/" + withProperty.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+        "out/findings/" + recorder.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+    Launcher launcher = new Launcher(directory);
 
-    withProperty.runCommand("replay", file).assertStatus(0);
-    assertThat(new Launcher(directory).runCommand("replay", file).assertStatus(3).output())
-        .contains("[replica.mode]");
+    assertThat(
+            launcher
+                .runCommand(
+                    "replay",
+                    file,
+                    "--library",
+                    Launcher.buildMutant("legal/leader-steps-down-late"))
+                .assertStatus(3)
+                .output())
+        .contains("the system properties [replica.fast]");
+    launcher.runCommand("replay", file, "--target", "raft").assertStatus(0);
   }
 
   @Test

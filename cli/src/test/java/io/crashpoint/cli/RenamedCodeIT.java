@@ -117,6 +117,25 @@ class RenamedCodeIT {
     }
   }
 
+  /** Both recoveries fail after the same write, and only their exceptions tell them apart. */
+  @Test
+  void anotherExceptionBehindTheSameCallIsAnotherBug() {
+    String mutant = "torn-tail-treated-as-fatal";
+    Path jar = Launcher.buildMutant(mutant);
+    FindingFile file = findFinding(mutant, jar);
+    String otherBug =
+        file.text()
+            .replaceFirst(
+                "(signature: .* by )\\w+ in [\\w.]+",
+                "$1IllegalStateException in WriteAheadLog.writeBatch");
+    assertThat(otherBug).isNotEqualTo(file.text());
+
+    try (Build build = ScriptRuns.loadBuild("raft", jar)) {
+      assertThat(BisectCheck.isReproduced(build, file.parseConfig())).isTrue();
+      assertThat(BisectCheck.isReproduced(build, ConfigReader.parse("other", otherBug))).isFalse();
+    }
+  }
+
   /** The file has no trace digest, which would identify the bug under any name. */
   private static FindingFile findFinding(String mutant, Path jar) {
     CampaignConfig config =

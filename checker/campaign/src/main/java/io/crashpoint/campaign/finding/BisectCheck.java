@@ -96,7 +96,7 @@ public final class BisectCheck {
       return new Result(Answer.SKIP, "its scenario ends at another violation: " + other.message());
     }
     String reason =
-        doubt != null ? doubt : RecordingCheck.findShortfall(build.id(), finding).orElse(null);
+        doubt != null ? doubt : RecordingCheck.findShortfall(build, finding).orElse(null);
     if (reason != null) {
       return new Result(Answer.SKIP, reason);
     }

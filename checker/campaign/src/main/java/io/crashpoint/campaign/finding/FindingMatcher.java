@@ -104,12 +104,17 @@ public final class FindingMatcher {
       return Match.UNRELATED;
     }
     if (!expected.causalCall().isEmpty() && hasFileRole(expected.fileRoles().get(0))) {
-      return actual.formatCausalCall().equals(expected.formatCausalCall())
+      if (!actual.formatCausalCall().equals(expected.formatCausalCall())) {
+        return Match.UNRELATED;
+      }
+      // Many recovery bugs lie behind one call, and differ in their exception.
+      ParsedSignature symptom = ParsedSignature.parseSymptom(header.getOrDefault("signature", ""));
+      return symptom.exceptions().isEmpty()
           ? Match.SAME
-          : Match.UNRELATED;
+          : matchNames(symptom, ParsedSignature.parseSymptom(cause.signature()), cause);
     }
     if (hasSignature()) {
-      return matchNames(actual, cause);
+      return matchNames(expected, actual, cause);
     }
     return ParsedSignature.findExceptionName(violation.message())
             .equals(ParsedSignature.findExceptionName(header.getOrDefault("message", "")))
@@ -118,29 +123,33 @@ public final class FindingMatcher {
   }
 
   /** A name that differs is evidence of another bug only if this build still has the old one. */
-  private Match matchNames(ParsedSignature actual, Cause cause) {
-    List<String> otherRoles = listAbsentNames(expected.fileRoles(), actual.fileRoles());
-    List<String> otherMethods = listAbsentNames(expected.methods(), actual.methods());
-    boolean isMethodRetained =
-        otherMethods.stream().anyMatch(method -> hasMethod(method) && !isCaller(method, cause));
-    if (!actual.template().equals(expected.template())) {
+  private Match matchNames(ParsedSignature recorded, ParsedSignature actual, Cause cause) {
+    List<String> otherRoles = listAbsentNames(recorded.fileRoles(), actual.fileRoles());
+    List<String> otherMethods = listAbsentNames(recorded.methods(), actual.methods());
+    if (!actual.template().equals(recorded.template())) {
       boolean isRenamed =
           otherMethods.stream().anyMatch(method -> !hasMethod(method))
               || otherRoles.stream().anyMatch(role -> !hasFileRole(role));
       // A reworded message leaves the methods.
       boolean isReworded =
-          !expected.exceptions().isEmpty()
-              && !expected.methods().isEmpty()
+          !recorded.exceptions().isEmpty()
+              && !recorded.methods().isEmpty()
               && otherMethods.isEmpty();
       return isRenamed || isReworded ? Match.UNKNOWN : Match.UNRELATED;
     }
-    boolean hasOtherException = !actual.exceptions().equals(expected.exceptions());
+    List<String> otherExceptions = listAbsentNames(recorded.exceptions(), actual.exceptions());
+    boolean hasOtherException =
+        !otherExceptions.isEmpty()
+            && (otherExceptions.stream().anyMatch(this::hasClass)
+                || actual.exceptions().stream().allMatch(FindingMatcher::isJdkClass));
     if (otherRoles.stream().anyMatch(this::hasFileRole)
-        || (isMethodRetained && hasOtherException)) {
+        || (hasOtherException && otherMethods.stream().anyMatch(this::hasMethod))) {
       return Match.UNRELATED;
     }
     // Code may have moved out of a method that remains, and a fix may have removed a method.
-    return isMethodRetained || (hasOtherException && !otherMethods.isEmpty())
+    return hasOtherException
+            || otherMethods.stream()
+                .anyMatch(method -> hasMethod(method) && !isCaller(method, cause))
         ? Match.UNKNOWN
         : Match.SAME;
   }
@@ -155,6 +164,16 @@ public final class FindingMatcher {
 
   private boolean hasMethod(String method) {
     return build.target().getLibraryCode().hasMethod(method.replaceFirst("\\$[^.]*\\.", "."));
+  }
+
+  private boolean hasClass(String simpleName) {
+    return isJdkClass(simpleName) || hasMethod(simpleName + ".<init>");
+  }
+
+  private static boolean isJdkClass(String simpleName) {
+    Module module = Object.class.getModule();
+    return module.getPackages().stream()
+        .anyMatch(name -> Class.forName(module, name + "." + simpleName) != null);
   }
 
   /** An extracted method is called by the one that had its code. */

@@ -149,7 +149,7 @@ public final class FindingRerun {
                       .or(rerun::findUndecidedRecurrence))
           .or(
               () ->
-                  RecordingCheck.findShortfall(build.id(), config)
+                  RecordingCheck.findShortfall(build, config)
                       .map(shortfall -> new Recurrence(shortfall, null)));
     }
   }
@@ -252,7 +252,7 @@ public final class FindingRerun {
     }
     String reason =
         describeDoubt()
-            .or(() -> RecordingCheck.findShortfall(build.id(), file.parseConfig()))
+            .or(() -> RecordingCheck.findShortfall(build, file.parseConfig()))
             .orElse(null);
     if (scripted.verdict() != Verdict.PASS) {
       EarlierFinding missed =

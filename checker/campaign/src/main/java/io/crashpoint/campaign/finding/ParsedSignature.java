@@ -50,6 +50,12 @@ record ParsedSignature(
         call.lookingAt() ? call.group(1) : "");
   }
 
+  /** Parses the rule and the exception that follow the call of a crash window, if any. */
+  static ParsedSignature parseSymptom(String signature) {
+    int index = signature.indexOf(": ");
+    return parseSignature(index < 0 ? "" : signature.substring(index + 2));
+  }
+
   /** Returns the first name of an exception class in {@code message}, or an empty string. */
   static String findExceptionName(String message) {
     return listMatches(EXCEPTION, message).stream().findFirst().orElse("");

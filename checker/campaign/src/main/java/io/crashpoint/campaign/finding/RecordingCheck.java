@@ -27,16 +27,19 @@ public final class RecordingCheck {
 
   private RecordingCheck() {}
 
-  /** Returns why a pass of {@code config} on the build {@code buildId} tests no finding, if so. */
-  public static Optional<String> findShortfall(String buildId, CampaignConfig config) {
+  /** Returns why a pass of {@code config} on {@code build} tests no finding, if so. */
+  public static Optional<String> findShortfall(Build build, CampaignConfig config) {
     List<String> changedNames =
-        LibraryProperties.listChangedNames(config.finding().getOrDefault(Build.PROPERTIES_KEY, ""));
+        LibraryProperties.listChangedNames(config.finding().getOrDefault(Build.PROPERTIES_KEY, ""))
+            .stream()
+            .filter(name -> LibraryProperties.isNamedIn(build.bundle().listAllJars(), name))
+            .toList();
     if (!changedNames.isEmpty()) {
       return Optional.of(
           "the finding did not recur, but it was found with the system properties %s, which now are unset or have other values; pass the same -D options, or remove finding.%s from the file"
               .formatted(changedNames, Build.PROPERTIES_KEY));
     }
-    if (buildId.equals(config.finding().get("build"))) {
+    if (build.id().equals(config.finding().get("build"))) {
       return Optional.of(
           "the finding did not recur on the build on which it was found, so its file is edited or of another release, or a -D option is missing");
     }

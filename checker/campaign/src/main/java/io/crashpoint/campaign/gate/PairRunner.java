@@ -152,9 +152,12 @@ public final class PairRunner {
             + oldDraw.discardedRunCount() * onOld.outcome().statistics().getWork();
     onOld.causes().forEach(cause -> oldCountsById.merge(cause.id(), 1, Integer::sum));
     if (symptomIds.contains(FindingId.compute(onOld.outcome()))) {
-      onOld.causes().forEach(cause -> similarIds.add(cause.id()));
+      onOld.causes().stream()
+          .filter(this::isComparable)
+          .forEach(cause -> similarIds.add(cause.id()));
     }
     if (onNew.causes().isEmpty()
+        && onOld.causes().stream().allMatch(this::isComparable)
         && oldMatcher.matchRun(onOld.outcome(), onOld.causes()) == FindingMatcher.Match.SAME) {
       reversedCount++;
     }
@@ -195,6 +198,7 @@ public final class PairRunner {
     Trial first = runTrial(oldBuild, scenario);
     if (Objects.equals(newTraceDigest, first.outcome().traceDigest())) {
       first.causes().stream()
+          .filter(this::isComparable)
           .filter(cause -> parseCauseKind(cause.signature()).equals(causeKind))
           .forEach(cause -> sameTraceIds.add(cause.id()));
     }
@@ -217,9 +221,12 @@ public final class PairRunner {
     return first;
   }
 
-  /** Both builds share the earlier ones, whose bugs say nothing about a finding that needs none. */
-  private Trial runTrial(Build build, Scenario recorded) {
-    Scenario scenario = needsEarlierBuild ? recorded : recorded.withoutEarlierBuild();
+  /** Both builds share the earlier ones, whose bugs say nothing about a bug of the new build. */
+  private boolean isComparable(Cause cause) {
+    return needsEarlierBuild || !cause.signature().endsWith(Signatures.EARLIER_BUILD_SUFFIX);
+  }
+
+  private Trial runTrial(Build build, Scenario scenario) {
     Trial trial =
         WatchedTask.callWatched(
             "the comparison of " + findingId,
@@ -239,18 +246,23 @@ public final class PairRunner {
     return trial;
   }
 
-  /** The preemptions that shrinking kept suit one seed, so every second variant has all. */
-  private static ScenarioVariants.Draw drawVariant(
-      Build build, CampaignConfig finding, long number) {
+  /**
+   * The preemptions that shrinking kept suit one seed, so every second variant has all. Half omit
+   * an earlier build that the finding may not need, whose own bugs would fail the old build's runs.
+   */
+  private ScenarioVariants.Draw drawVariant(Build build, CampaignConfig finding, long number) {
     ScenarioVariants.Draw draw = ScenarioVariants.drawScenario(build, finding, number);
-    Scenario variant = draw.scenario();
+    Scenario variant =
+        needsEarlierBuild || number % 4 >= 2
+            ? draw.scenario()
+            : draw.scenario().withoutEarlierBuild();
     Setting<SwitchFilter> kept = EnvironmentSettings.KEPT_SWITCHES;
-    return number % 2 == 0
-        ? draw
-        : new ScenarioVariants.Draw(
-            variant.withSettings(
+    return new ScenarioVariants.Draw(
+        number % 2 == 0
+            ? variant
+            : variant.withSettings(
                 variant.settings().withValue(kept, Settings.SIMPLEST.getValue(kept))),
-            draw.discardedRunCount());
+        draw.discardedRunCount());
   }
 
   private CampaignConfig parseForOld(String text) {

@@ -2,9 +2,12 @@ package io.crashpoint.campaign.library;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.crashpoint.sandbox.runtime.TargetProperties;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,6 +16,8 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 
 /** The system properties with which a user configures the library under test. */
 public final class LibraryProperties {
@@ -49,6 +54,38 @@ public final class LibraryProperties {
       }
     }
     return names;
+  }
+
+  /**
+   * Returns whether a file in {@code jars} has the text {@code name}, or a class has a prefix of it
+   * such as "raft." from which it may compose that name.
+   */
+  public static boolean isNamedIn(List<Path> jars, String name) {
+    List<String> texts = new ArrayList<>(List.of(name));
+    for (int end = name.indexOf('.') + 1; end > 0; end = name.indexOf('.', end) + 1) {
+      String prefix = name.substring(0, end);
+      // A constant follows its length, and a concatenation marks each argument with the byte 1.
+      texts.addAll(List.of("\0" + (char) prefix.length() + prefix, prefix + "\1", prefix + "%"));
+    }
+    List<String> patterns =
+        texts.stream().map(text -> decodeBytes(text.getBytes(StandardCharsets.UTF_8))).toList();
+    for (Path jar : jars) {
+      try (ZipFile file = new ZipFile(jar.toFile())) {
+        for (ZipEntry entry : file.stream().toList()) {
+          if (patterns.stream()
+              .anyMatch(decodeBytes(file.getInputStream(entry).readAllBytes())::contains)) {
+            return true;
+          }
+        }
+      } catch (IOException exception) {
+        throw new UncheckedIOException(exception);
+      }
+    }
+    return false;
+  }
+
+  private static String decodeBytes(byte[] bytes) {
+    return new String(bytes, StandardCharsets.ISO_8859_1);
   }
 
   private static String hashValue(String value) {

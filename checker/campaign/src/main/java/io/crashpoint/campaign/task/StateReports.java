@@ -105,7 +105,7 @@ public final class StateReports {
     }
     for (int index = 0; index < state.listSearches().size(); index++) {
       if (state.listSearches().get(index).getTotals().getVerdict() == Verdict.PASS) {
-        RecordingCheck.findShortfall(build.id(), inputs.getSearchConfig(index))
+        RecordingCheck.findShortfall(build, inputs.getSearchConfig(index))
             .ifPresent(reason -> checks.add(new Check("finding", Verdict.INCONCLUSIVE, reason)));
       }
     }

@@ -15,7 +15,7 @@ public final class Signatures {
   /** The findings of release 0.1.0 have 6 digits, and those of 0.2.0 have 12. */
   public static final int ID_DIGIT_COUNT = 10;
 
-  /** Ends the signature of a violation that its scenario shows only with an earlier build. */
+  /** Ends the signature of a violation whose cause may lie in an earlier build. */
   public static final String EARLIER_BUILD_SUFFIX = ", with an earlier build";
 
   private static final String NODE_PLACEHOLDER = "NODE";
