@@ -111,7 +111,7 @@ class LifecycleIT {
         .assertStatus(0);
   }
 
-  private static Path findLibrary() throws IOException {
+  static Path findLibrary() throws IOException {
     try (Stream<Path> jars = Files.list(Launcher.ROOT.resolve("build/targets/raft/library"))) {
       return jars.findFirst().orElseThrow();
     }

@@ -73,6 +73,29 @@ class MissingEvidenceIT {
   }
 
   @Test
+  void aBugOfTheBuildUnderTestIsNotAttributedToAnEarlierBuild() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile("night.yaml", "version: 1\nruns: 150");
+
+    launcher
+        .runCommand(
+            "check",
+            "night.yaml",
+            "--library",
+            Launcher.buildMutant("snapshot-published-unsynced"),
+            "--upgrade-from",
+            LifecycleIT.findLibrary(),
+            "--output",
+            "night")
+        .assertStatus(1);
+
+    assertThat(launcher.readSummary("night").get("findings").findValuesAsText("signature"))
+        .filteredOn(signature -> signature.startsWith("unsynced-write"))
+        .isNotEmpty()
+        .noneMatch(signature -> signature.endsWith(", with an earlier build"));
+  }
+
+  @Test
   void aPassWithoutAPropertyThatTheTargetMayReadIsNoFix() throws IOException {
     Path target = RaftVariantBundle.createBundle(directory, PropertyReadingTarget.class);
     Launcher recorder =

@@ -136,6 +136,20 @@ class RenamedCodeIT {
     }
   }
 
+  @Test
+  void theSameExceptionBehindAnotherCallIsNoPass() {
+    String mutant = "torn-tail-treated-as-fatal";
+    Path jar = Launcher.buildMutant(mutant);
+    FindingFile file = findFinding(mutant, jar);
+    String otherCall = file.text().replaceFirst("(signature: .*? after )write", "$1data-sync");
+    assertThat(otherCall).isNotEqualTo(file.text());
+
+    try (Build build = ScriptRuns.loadBuild("raft", jar)) {
+      assertThat(BisectCheck.checkBuild(build, ConfigReader.parse("other", otherCall)).answer())
+          .isNotEqualTo(BisectCheck.Answer.GOOD);
+    }
+  }
+
   /** The file has no trace digest, which would identify the bug under any name. */
   private static FindingFile findFinding(String mutant, Path jar) {
     CampaignConfig config =

@@ -104,14 +104,15 @@ public final class FindingMatcher {
       return Match.UNRELATED;
     }
     if (!expected.causalCall().isEmpty() && hasFileRole(expected.fileRoles().get(0))) {
-      if (!actual.formatCausalCall().equals(expected.formatCausalCall())) {
-        return Match.UNRELATED;
-      }
       // Many recovery bugs lie behind one call, and differ in their exception.
       ParsedSignature symptom = ParsedSignature.parseSymptom(header.getOrDefault("signature", ""));
-      return symptom.exceptions().isEmpty()
-          ? Match.SAME
-          : matchNames(symptom, ParsedSignature.parseSymptom(cause.signature()), cause);
+      boolean isSameCall = actual.hasCausalCallOf(expected);
+      if (symptom.exceptions().isEmpty()) {
+        return isSameCall ? Match.SAME : Match.UNRELATED;
+      }
+      Match match = matchNames(symptom, ParsedSignature.parseSymptom(cause.signature()), cause);
+      // One recovery bug may also lie behind several calls.
+      return match == Match.SAME && !isSameCall ? Match.UNKNOWN : match;
     }
     if (hasSignature()) {
       return matchNames(expected, actual, cause);

@@ -66,6 +66,13 @@ record ParsedSignature(
     return causalCall.isEmpty() ? "" : causalCall + " of " + fileRoles.get(0);
   }
 
+  /** A sync of a file's data equals a full sync, since either is a valid choice. */
+  boolean hasCausalCallOf(ParsedSignature other) {
+    return formatCausalCall()
+        .replaceFirst("^data-", "")
+        .equals(other.formatCausalCall().replaceFirst("^data-", ""));
+  }
+
   private static List<String> listMatches(Pattern pattern, String text) {
     return pattern.matcher(text).results().map(MatchResult::group).toList();
   }

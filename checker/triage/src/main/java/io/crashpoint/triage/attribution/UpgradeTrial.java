@@ -79,10 +79,9 @@ final class UpgradeTrial implements RunListener {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // Each build is loaded once.
   public void onCrashPoint(CrashPoint point) {
     if (point.address().node() == node) {
-      if (point.nextSetup().target() == target) {
+      if (!target.getEarlierBuilds().contains(point.nextSetup().target())) {
         upgradeEventIndex = Math.min(upgradeEventIndex, startEventIndex);
       }
       startEventIndex = Long.MAX_VALUE;
