@@ -68,6 +68,14 @@ class DifferentialTest {
   }
 
   @Test
+  void deletionOfFilesKeepsLiveKeysBecauseOfOpenBug() throws Throwable {
+    assertThat(Engine.REAL.runProgram(directory, "EdgeCaseProgram", "deleteLiveFiles"))
+        .containsExactly("[]");
+    assertThat(Engine.EMULATED.runProgram(directory, "EdgeCaseProgram", "deleteLiveFiles"))
+        .containsExactly("[0:b=1]");
+  }
+
+  @Test
   void fileMethodsGiveTheSameResults() throws Throwable {
     Engine.assertSameResults(directory, "FileProgram", "manageFiles");
   }

@@ -287,6 +287,17 @@ public final class EdgeCaseProgram {
     return results.lines;
   }
 
+  /** Returns what a deletion of the files in a range leaves of a live key in that range. */
+  public static List<String> deleteLiveFiles(Path root) throws Exception {
+    try (TestDatabase store = new TestDatabase(root, TestDatabase.createOptions(), 1)) {
+      store.putKey(0, new WriteOptions(), "b");
+      store.database.compactRange();
+      store.database.deleteFilesInRanges(
+          store.families.get(0), List.of(toBytes("a"), toBytes("c")), false);
+      return List.of(store.formatContent(new ReadOptions()));
+    }
+  }
+
   private static String scanRandomly(RocksIterator iterator, Random random) {
     boolean isForward = random.nextBoolean();
     byte[] start = random.nextInt(3) == 0 ? null : drawKey(random, "abcdef");
