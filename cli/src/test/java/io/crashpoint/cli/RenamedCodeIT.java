@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.finding.BisectCheck;
 import io.crashpoint.campaign.finding.FindingFile;
+import io.crashpoint.campaign.finding.FindingMatcher;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.library.Build;
@@ -16,6 +17,12 @@ import io.crashpoint.report.FindingStatus;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.seed.Schedule;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.RunOutcome;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
+import io.crashpoint.triage.attribution.Attributor;
+import io.crashpoint.triage.finding.Cause;
 import io.crashpoint.triage.finding.RunFinding;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,7 +144,7 @@ class RenamedCodeIT {
   }
 
   @Test
-  void theSameExceptionBehindAnotherCallIsNoPass() {
+  void theSameExceptionBehindAnotherCallIsUnknown() {
     String mutant = "torn-tail-treated-as-fatal";
     Path jar = Launcher.buildMutant(mutant);
     FindingFile file = findFinding(mutant, jar);
@@ -145,8 +152,13 @@ class RenamedCodeIT {
     assertThat(otherCall).isNotEqualTo(file.text());
 
     try (Build build = ScriptRuns.loadBuild("raft", jar)) {
-      assertThat(BisectCheck.checkBuild(build, ConfigReader.parse("other", otherCall)).answer())
-          .isNotEqualTo(BisectCheck.Answer.GOOD);
+      CampaignConfig config = ConfigReader.parse("other", otherCall);
+      Scenario scenario = build.createScenario(config);
+      RunOutcome outcome = Simulation.runScenario(build.target(), scenario, RunListener.NONE);
+      List<Cause> causes = Attributor.findCauses(build.target(), scenario, outcome);
+
+      assertThat(new FindingMatcher(build, config, Set.of()).matchRun(outcome, causes))
+          .isEqualTo(FindingMatcher.Match.UNKNOWN);
     }
   }
 
