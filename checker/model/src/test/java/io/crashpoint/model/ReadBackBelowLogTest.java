@@ -15,6 +15,7 @@ import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.trace.StateDigest;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -146,6 +147,24 @@ class ReadBackBelowLogTest {
         .isEqualTo(Answer.UNKNOWN);
   }
 
+  /** Uses its own trace: B reports index 2 as durable, sends no acknowledgement, and loses it. */
+  @Test
+  void lossOfAnUnacknowledgedDurableEntryIsCorrectBecauseOfOpenBug() {
+    Script script = Script.createCluster().proposeCommand(A).receiveEntries(A, B).syncLog(B);
+    script.crashNode(B).startNode(B);
+    Script recovered = new Script(script).recoverNode(B, 1);
+    RecoveredState state = new Recovery(recovered, B).createState();
+
+    assertThat(checkRecoveryAtLevel(script, ClaimLevel.LOG, state).data())
+        .isEqualTo(Answer.INCORRECT);
+    for (ClaimLevel level : EnumSet.range(ClaimLevel.STATE_MACHINE, ClaimLevel.MESSAGES)) {
+      // The right answer is UNKNOWN.
+      assertThat(checkRecoveryAtLevel(script, level, state).data())
+          .as("data at level %s", level)
+          .isEqualTo(Answer.CORRECT);
+    }
+  }
+
   @Test
   void restoredSnapshotIsTheInstalledHistory() {
     recordEvent(B, new Event.SnapshotRestored(states.get(4), 1));
@@ -186,6 +205,15 @@ class ReadBackBelowLogTest {
             commitIndex,
             voters,
             state));
+  }
+
+  private static RecoveryCheck checkRecoveryAtLevel(
+      Script script, ClaimLevel level, RecoveredState state) {
+    var levelValidator =
+        new TraceValidator(script.profile.withClaimLevel(level), script.initial, true);
+    script.records.forEach(record -> record.sendTo(levelValidator));
+    assertThat(levelValidator.getFirstViolation()).isNull();
+    return levelValidator.checkRecovery(levelValidator.captureObligation(B), state);
   }
 
   private static void assertIncorrect(RecoveryCheck check, String cause) {

@@ -101,6 +101,15 @@ class SocketInterceptionTest {
     }
   }
 
+  /** The initializer should see {@code eth0} too, or be reported as an escape. */
+  @Test
+  void sharedInitializerSeesOnlyLoopbackInterfaceBecauseOfOpenBug() {
+    assertThat(new FixtureNode(1).callMethod(target, "NodeHostLibrary.listInterfaceNames"))
+        .isEqualTo("eth0 lo");
+    assertThat(new FixtureNode(1).callMethod(target, "NodeHostLibrary.getSharedInterfaceNames"))
+        .isEqualTo("lo");
+  }
+
   @Test
   void hostKeepsItsNameAndInterfaceAtANewAddress() {
     FixtureNode node = new FixtureNode(1);

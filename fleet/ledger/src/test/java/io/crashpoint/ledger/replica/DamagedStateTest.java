@@ -68,6 +68,30 @@ final class DamagedStateTest {
         .hasMessageContaining("a stored value of 17 bytes is damaged");
   }
 
+  /** The query should fail, as in {@link #readReturnsNoDamagedValue}. */
+  @Test
+  void readReturnsDamagedTextAndNumberBecauseOfOpenBug() throws Exception {
+    executeUpdate("CREATE TABLE counter (amount BIGINT)");
+    // SQLite stores this number as the big-endian bytes "ABCD".
+    executeUpdate("INSERT INTO counter VALUES (?)", 0x41424344L);
+    readSnapshot(state.captureSnapshot());
+    flipText(file, "first label");
+    flipText(file, "ABCD");
+    dropPageCache();
+
+    ReplicaState.Prepared<List<Object>> read =
+        prepareWork(
+            transaction ->
+                transaction
+                    .queryFirst(
+                        "SELECT label, amount FROM item, counter",
+                        row -> List.<Object>of(row.getString(1), row.getLong(2)))
+                    .orElseThrow());
+
+    assertThat(read.value()).containsExactly("girst label", 0x40424344L);
+    assertThatThrownBy(state::verifyNextPages).hasMessageContaining("is damaged");
+  }
+
   @Test
   void updateOfDamagedPageDoesNotHideTheDamage() throws Exception {
     flipText(file, "first label");
