@@ -75,6 +75,12 @@ class JdkLeakTest {
   }
 
   @Test
+  void explicitAccessPrecedesSecureProcessing() {
+    assertThat(runProgram(1, "listAccessAfterSecureProcessing"))
+        .isEqualTo(List.of("file", "file", ""));
+  }
+
+  @Test
   void cipherDrawsFromTheNodesRandomSource() {
     assertThat(runProgram(1, "drawNonce"))
         .isEqualTo(runProgram(1, "drawNonce"))

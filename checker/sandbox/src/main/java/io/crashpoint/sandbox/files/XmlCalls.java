@@ -2,6 +2,9 @@ package io.crashpoint.sandbox.files;
 
 import io.crashpoint.sandbox.runtime.Escapes;
 import io.crashpoint.sandbox.runtime.Replaces;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -34,8 +37,11 @@ public final class XmlCalls {
   private static final Pattern READING_METHODS =
       Pattern.compile("parse|transform|validate|evaluate\\w*|new\\w+|createXML\\w+Reader");
 
-  /** The JDK treats a resource in a local jar as a file, and documents include such resources. */
-  private static final String INCLUDED_PROTOCOLS = "file";
+  /**
+   * The JDK treats a resource in a local jar as a file, and documents include such resources. The
+   * repetition tells this value from one that the target has set.
+   */
+  private static final String INCLUDED_PROTOCOLS = "file,file";
 
   private XmlCalls() {}
 
@@ -93,8 +99,8 @@ public final class XmlCalls {
       throws ParserConfigurationException {
     factory.setFeature(name, value);
     if (value && name.equals(XMLConstants.FEATURE_SECURE_PROCESSING) && isJdkObject(factory)) {
-      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
-      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, "");
+      refuseFiles(
+          factory::getAttribute, factory::setAttribute, XMLConstants.ACCESS_EXTERNAL_SCHEMA);
     }
   }
 
@@ -103,8 +109,18 @@ public final class XmlCalls {
       throws TransformerConfigurationException {
     factory.setFeature(name, value);
     if (value && name.equals(XMLConstants.FEATURE_SECURE_PROCESSING) && isJdkObject(factory)) {
-      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, "");
-      factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_STYLESHEET, "");
+      refuseFiles(
+          factory::getAttribute, factory::setAttribute, XMLConstants.ACCESS_EXTERNAL_STYLESHEET);
+    }
+  }
+
+  /** As in the JDK, an attribute that the target has set precedes secure processing. */
+  private static void refuseFiles(
+      Function<String, Object> getter, BiConsumer<String, Object> setter, String includeAttribute) {
+    for (String attribute : List.of(XMLConstants.ACCESS_EXTERNAL_DTD, includeAttribute)) {
+      if (INCLUDED_PROTOCOLS.equals(getter.apply(attribute))) {
+        setter.accept(attribute, "");
+      }
     }
   }
 

@@ -7,16 +7,20 @@ import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Calls {@link Sandbox#countSharedUpdate} at each assignment of a static field of a dependency, and
- * at each update of a static atomic counter.
+ * at each possible update of a static atomic counter.
  */
 public final class SharedUpdateRewriter extends ClassVisitor {
   private static final Pattern COUNTER_TYPES =
       Pattern.compile(".*java/util/concurrent/atomic/(AtomicInteger|AtomicLong|LongAdder);");
   private static final Pattern READING_METHODS =
-      Pattern.compile("get(Plain|Opaque|Acquire)?|sum|\\w+Value|toString|<init>");
+      Pattern.compile("get(Plain|Opaque|Acquire)?|sum|\\w+Value|toString");
 
   public SharedUpdateRewriter(ClassVisitor next) {
     super(Opcodes.ASM9, next);
@@ -33,37 +37,32 @@ public final class SharedUpdateRewriter extends ClassVisitor {
     if (name.equals("<clinit>")) {
       return next;
     }
-    return new MethodVisitor(Opcodes.ASM9, next) {
-      private boolean hasLoadedCounter;
-
+    return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
       @Override
-      public void visitFieldInsn(int opcode, String owner, String fieldName, String type) {
-        if (opcode == Opcodes.PUTSTATIC) {
-          emitCount();
+      public void visitEnd() {
+        for (AbstractInsnNode instruction : instructions.toArray()) {
+          if (instruction instanceof FieldInsnNode field && mayUpdate(field)) {
+            instructions.insertBefore(
+                field,
+                new MethodInsnNode(
+                    Opcodes.INVOKESTATIC,
+                    Type.getInternalName(Sandbox.class),
+                    "countSharedUpdate",
+                    "()V"));
+          }
         }
-        hasLoadedCounter |= opcode == Opcodes.GETSTATIC && COUNTER_TYPES.matcher(type).matches();
-        super.visitFieldInsn(opcode, owner, fieldName, type);
-      }
-
-      @Override
-      public void visitMethodInsn(
-          int opcode, String owner, String methodName, String type, boolean isInterface) {
-        if (hasLoadedCounter
-            && COUNTER_TYPES.matcher(owner + ';').matches()
-            && !READING_METHODS.matcher(methodName).matches()) {
-          emitCount();
-        }
-        super.visitMethodInsn(opcode, owner, methodName, type, isInterface);
-      }
-
-      private void emitCount() {
-        super.visitMethodInsn(
-            Opcodes.INVOKESTATIC,
-            Type.getInternalName(Sandbox.class),
-            "countSharedUpdate",
-            "()V",
-            false);
+        accept(next);
       }
     };
+  }
+
+  /** Any caller may update a counter that is not read at once. */
+  private static boolean mayUpdate(FieldInsnNode field) {
+    return field.getOpcode() == Opcodes.PUTSTATIC
+        || (field.getOpcode() == Opcodes.GETSTATIC
+            && COUNTER_TYPES.matcher(field.desc).matches()
+            && !(field.getNext() instanceof MethodInsnNode call
+                && call.owner.equals(Type.getType(field.desc).getInternalName())
+                && READING_METHODS.matcher(call.name).matches()));
   }
 }

@@ -108,6 +108,10 @@ public final class LoopingLibrary {
     while (SharedCounts.readAtomic() >= 0) {}
   }
 
+  public static void countThroughAccessor(Path directory) {
+    while (SharedCounts.getCounter().incrementAndGet() > 0) {}
+  }
+
   public static void countInOwnMetric(Path directory) {
     OwnCursor cursor = new OwnCursor();
     while (cursor.advancePosition()) {}

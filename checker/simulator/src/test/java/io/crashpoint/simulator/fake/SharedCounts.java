@@ -20,4 +20,8 @@ public final class SharedCounts {
   public static boolean incrementAtomic() {
     return ATOMIC_COUNT.incrementAndGet() > 0;
   }
+
+  public static AtomicLong getCounter() {
+    return ATOMIC_COUNT;
+  }
 }

@@ -81,7 +81,13 @@ class LongLoopTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"countInSharedField", "countInSharedAtomic", "countInOwnMetric"})
+  @ValueSource(
+      strings = {
+        "countInSharedField",
+        "countInSharedAtomic",
+        "countThroughAccessor",
+        "countInOwnMetric"
+      })
   void loopThatAdvancesOutsideTheComparedStateIsInconclusive(String program) {
     RunOutcome outcome = runWithSharedClass(program);
 
