@@ -132,15 +132,16 @@ public final class LedgerBackups {
       throws IOException, InterruptedException {
     Path newest = exportDirectories(sources, acceptMissingEntries).directory();
     int voterCount = Backups.readConfiguration(newest).voters().getSize();
-    Set<Path> distinctSources = new HashSet<>();
+    Set<Integer> caughtUpNodeIds = new HashSet<>();
     for (Path source : sources) {
-      distinctSources.add(source.toRealPath());
+      Backups.readCaughtUpNodeId(source.resolve(ReplicatedDatabase.RAFT_DIRECTORY))
+          .ifPresent(caughtUpNodeIds::add);
     }
     return restoreWithIntactFiles(
         sources,
         /* mayBeStale= */ acceptMissingEntries
             || voterCount == 0
-            || 2 * distinctSources.size() <= voterCount);
+            || 2 * caughtUpNodeIds.size() <= voterCount);
   }
 
   /**

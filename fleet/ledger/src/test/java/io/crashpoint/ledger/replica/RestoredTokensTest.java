@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.ledger.Ledger;
 import io.crashpoint.ledger.TeamTable;
 import io.crashpoint.ledger.message.TeamToken;
+import io.crashpoint.raft.admin.NodeDirectories;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,9 +20,10 @@ final class RestoredTokensTest {
 
   /** A {@code directoryCount} of 0 stands for a backup. */
   @ParameterizedTest
-  @CsvSource({"0, 3, true", "1, 1, true", "2, 5, false"})
+  @CsvSource({"0, 3, false, true", "1, 1, false, true", "2, 5, false, false", "2, 3, true, true"})
   void revokesTokensUnlessMajorityIsRestored(
-      int directoryCount, int newMemberCount, boolean expectedRevoked) throws Exception {
+      int directoryCount, int newMemberCount, boolean isSecondCatchingUp, boolean expectedRevoked)
+      throws Exception {
     String hash = TeamTable.computeHash("token");
     Path archive = directory.resolve("backup.zip");
     try (TestReplicas source = new TestReplicas(directory.resolve("source"), 3);
@@ -39,6 +41,10 @@ final class RestoredTokensTest {
       }
       int leaderId = leader.getMembership().memberId();
       source.close();
+      if (isSecondCatchingUp) {
+        NodeDirectories.markLost(
+            source.getDirectory((leaderId + 1) % 3).resolve(ReplicatedDatabase.RAFT_DIRECTORY));
+      }
       if (directoryCount == 0) {
         restored.getBackups().restoreArchive(archive);
       } else {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.function.Consumer;
 
@@ -81,6 +82,14 @@ public final class DirectoryExport implements Closeable {
   /** See {@code NodeDirectories.verifySameHistory}. */
   public static void verifySameHistory(List<Path> directories) throws IOException {
     visitContents(directories, content -> {});
+  }
+
+  /** See {@code Backups.readCaughtUpNodeId}. */
+  public static OptionalInt readCaughtUpNodeId(Path directory) throws IOException {
+    try (DirectoryExport export = new DirectoryExport(directory)) {
+      HardState state = export.offline.readHardState();
+      return state.stamp().catchingUp() ? OptionalInt.empty() : OptionalInt.of(state.nodeId());
+    }
   }
 
   /** See {@code Backups.readConfiguration}. */
