@@ -101,7 +101,9 @@ class MissingEvidenceIT {
     Launcher recorder =
         new Launcher(
             directory,
-            Map.of("JAVA_OPTS", "-Xmx1g -XX:TieredStopAtLevel=1 -Dreplica.fast=true -Dci.job=41"));
+            Map.of(
+                "JAVA_OPTS",
+                "-Xmx1g -XX:TieredStopAtLevel=1 -Dreplica.fast=true -Dstore.strict=true -Dci.job=41"));
     recorder.writeFile(
         "campaign.yaml",
         "runs: 1\nstrategy: random\nsteps: [{write: 1}, {crash: {nodes: B, kind: process-kill}}, {restart: B}]");
@@ -121,7 +123,7 @@ class MissingEvidenceIT {
                     Launcher.buildMutant("legal/leader-steps-down-late"))
                 .assertStatus(3)
                 .output())
-        .contains("the system properties [replica.fast]");
+        .contains("the system properties [replica.fast, store.strict]");
     launcher.runCommand("replay", file, "--target", "raft").assertStatus(0);
   }
 

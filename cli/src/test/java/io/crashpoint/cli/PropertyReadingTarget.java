@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** The Raft target, whose nodes cannot restart with the system property replica.fast. */
+/**
+ * The Raft target, whose nodes cannot restart with the properties replica.fast and store.strict.
+ */
 public final class PropertyReadingTarget extends ForwardingTarget {
   public PropertyReadingTarget() throws ReflectiveOperationException {
     super(
@@ -19,7 +21,9 @@ public final class PropertyReadingTarget extends ForwardingTarget {
   @Override
   public TargetNode startNode(NodeEnvironment environment) throws IOException {
     Path marker = environment.getDataDirectory().resolve("marker");
-    if (Boolean.getBoolean("replica.fast") && Files.exists(marker)) {
+    if (Boolean.getBoolean(String.join(".", "replica", "fast"))
+        && Boolean.getBoolean("store.strict")
+        && Files.exists(marker)) {
       throw new IOException("stale marker");
     }
     Files.writeString(marker, "");

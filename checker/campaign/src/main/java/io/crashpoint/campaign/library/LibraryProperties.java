@@ -57,16 +57,30 @@ public final class LibraryProperties {
   }
 
   /**
-   * Returns whether a file in {@code jars} has the text {@code name}, or a class has a prefix of it
-   * such as "raft." from which it may compose that name.
+   * Returns whether a file in {@code jars} has the text {@code name}, or parts from which a class
+   * may compose it: a prefix such as "raft.", or both "raft" and the rest of the name.
    */
   public static boolean isNamedIn(List<Path> jars, String name) {
     List<String> texts = new ArrayList<>(List.of(name));
-    for (int end = name.indexOf('.') + 1; end > 0; end = name.indexOf('.', end) + 1) {
-      String prefix = name.substring(0, end);
-      // A constant follows its length, and a concatenation marks each argument with the byte 1.
-      texts.addAll(List.of("\0" + (char) prefix.length() + prefix, prefix + "\1", prefix + "%"));
+    for (int index = name.indexOf('.'); index >= 0; index = name.indexOf('.', index + 1)) {
+      String prefix = name.substring(0, index + 1);
+      // A concatenation marks each argument with the byte 1.
+      texts.addAll(List.of(encodeConstant(prefix), prefix + "\1", prefix + "%"));
+      String rest = name.substring(index + 1);
+      if (containsAnyText(jars, List.of(encodeConstant(name.substring(0, index))))
+          && containsAnyText(jars, List.of(encodeConstant(rest), "." + rest))) {
+        return true;
+      }
     }
+    return containsAnyText(jars, texts);
+  }
+
+  /** In a class file, a constant follows its length. */
+  private static String encodeConstant(String text) {
+    return "\0" + (char) text.length() + text;
+  }
+
+  private static boolean containsAnyText(List<Path> jars, List<String> texts) {
     List<String> patterns =
         texts.stream().map(text -> decodeBytes(text.getBytes(StandardCharsets.UTF_8))).toList();
     for (Path jar : jars) {
