@@ -214,7 +214,8 @@ test("a running campaign stalls, survives its coordinator, and is cancelled", as
   await waitForReloadedText(campaignPage, "#state", /^stalled$/);
 
   process.kill(processes.find(({ name }) => name === `coordinator-${failedIndex}`).pid, "SIGKILL");
-  await page.goto(survivorUrl);
+  // If that coordinator led the ledger, the survivor has no page until the election has ended.
+  await waitForText(survivorUrl, "#state", /./);
   assert.deepEqual(await page.locator("#state, #runs").allTextContents(), ["stalled", stalledRuns]);
   worker.child.kill("SIGCONT");
   await waitForText(survivorUrl, "#runs", new RegExp(`^(?!${stalledRuns})\\d`));
