@@ -24,7 +24,7 @@ Damage stops the replica, and its restart rebuilds the file from the Raft log.
 | `PRAGMA integrity_check` | In a restore, since snapshots of 0.5.0 were unverified |
 
 Checksums of values alone would leave indexes and the other columns unprotected in snapshots. Those of pages alone cannot guard a read, since the driver has no hook into SQLite's I/O.
-So the leader can still read a damaged number or text from the disk before a check of its page stops it.
+A [second copy of the tables](leader-reads-damaged-number-or-text.md) guards the reads.
 
 ## Cost
 

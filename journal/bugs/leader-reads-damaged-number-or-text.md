@@ -1,17 +1,32 @@
 # The ledger's leader can read a damaged number or text before a page check stops it
 
-- State: open
+- State: fixed
 - Found by: a review of the ledger's checksums
-- Test: `DamagedStateTest.readReturnsDamagedTextAndNumberBecauseOfOpenBug`
+- Test: `DamagedStateTest.transactionOnDamagedTextOrNumberFails`, `readOfDamagedWriteAheadLogFails`, `exceptionOfWorkIsReplacedOnlyIfItReadDamage`, `installFindsDamageOfReceivedFile`
 
 ## Symptom
 
-A bit of a number or text column flips in the leader's `state/ledger.db`, in a page that SQLite has not cached. A transaction reads the wrong value without an error, and can act on it.
+A bit of a number or text column flipped in the leader's `state/ledger.db`, in a page that SQLite had not cached. A transaction read the wrong value without an error, and could act on it.
 
 ## Cause
 
-Only blobs have a checksum that each read verifies. `DatabaseFile` verifies a page before a checkpoint overwrites it, in a snapshot, and in the background at 4 MiB every 2 s, but not when SQLite reads it: the driver has no hook into SQLite's I/O.
+Only blobs had a checksum that each read verified. `DatabaseFile` verifies a page before a checkpoint overwrites it, in a snapshot, and in the background, but not when SQLite reads it: the driver has no hook into SQLite's I/O.
 
 ## Fix
 
-None yet. The next check of the page stops the replica, and the damaged page enters no snapshot. That does not undo a transaction that used the value.
+Each replica keeps a second copy, `state/mirror.db`. `MirrorDatabase` repeats every statement on it, on another thread, and both copies sum the checksums of all that their statements return.
+The sums are compared before a transaction's value or exception is returned, before its command is proposed, before a follower commits, and before a file is deleted.
+A difference stops the replica, and its restart rebuilds both files. Only the same damage to both files goes unseen by this comparison.
+
+An installed snapshot was also taken as intact when it was read back from the disk. It is now compared with the checksum of the received bytes.
+
+| Rejected | Why |
+|---|---|
+| The tables in memory | One night's rows have 445 MB, so a week's would need 3 GB beside the heap. The prototype's snapshots paused a node for 2.6 s at 282 MB |
+| A checksum of each row | A damaged index or a damaged column in a condition hides the row, so no read verifies it |
+| SQLite's checksum VFS | The driver's native library lacks it |
+| Verifying all pages after each transaction | It reads the whole ledger in every cycle |
+
+## Cost
+
+A replica needs the disk space of `ledger.db` once more, 64 MiB more page cache, and SQLite's CPU time twice, on a second thread. No format changes.

@@ -36,6 +36,18 @@ public final class Transaction {
     }
   }
 
+  /** Runs one statement again, on another database. */
+  interface Repetition {
+    void repeatStatement(Transaction other) throws SQLException;
+  }
+
+  /** Sees every statement of a transaction that is not pipelined; see {@link MirrorDatabase}. */
+  interface Observer {
+    Observer NONE = repetition -> new StatementChecksum(null);
+
+    StatementChecksum beginStatement(Repetition repetition);
+  }
+
   private static final int ROWS_PER_STATEMENT = 200;
   private static final int KEYS_PER_QUERY = 1_000;
   private static final int MAX_DEFERRED_PARAMETER_COUNT = 5_000;
@@ -44,6 +56,7 @@ public final class Transaction {
   private final boolean pipelined;
   private final String clockQuery;
   private final Interceptor interceptor;
+  private Observer observer = Observer.NONE;
   private long timeMillis;
   private final List<String> deferredStatements = new ArrayList<>();
   private final List<Object> deferredParameters = new ArrayList<>();
@@ -60,13 +73,21 @@ public final class Transaction {
     this.pipelined = pipelined;
   }
 
+  Transaction withObserver(Observer statementObserver) {
+    Transaction observed = new Transaction(connection, pipelined, clockQuery, interceptor);
+    observed.observer = statementObserver;
+    return observed;
+  }
+
   /**
    * Returns one time for the whole transaction, in Unix milliseconds. No other statement reads a
    * clock, so a transaction is a function of this time and the tables.
    */
   public long getTimeMillis() throws SQLException {
     if (timeMillis == 0) {
-      timeMillis = queryFirst(clockQuery, row -> row.getLong(1)).orElseThrow();
+      // A repetition would read another time.
+      Transaction reader = observer == Observer.NONE ? this : withObserver(Observer.NONE);
+      timeMillis = reader.queryFirst(clockQuery, row -> row.getLong(1)).orElseThrow();
     }
     return timeMillis;
   }
@@ -128,10 +149,13 @@ public final class Transaction {
   /** Returns the number of changed rows. */
   public int executeUpdate(String sql, Object... parameters) throws SQLException {
     flushUpdates();
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      bindParameters(
-          statement, interceptor.interceptUpdate(sql, List.<Object[]>of(parameters)).get(0));
+    Object[] values = interceptor.interceptUpdate(sql, List.<Object[]>of(parameters)).get(0);
+    try (StatementChecksum checksum =
+            observer.beginStatement(other -> other.executeUpdate(sql, values));
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      bindParameters(statement, values);
       statement.execute();
+      checksum.addNumber(statement.getUpdateCount());
       return statement.getUpdateCount();
     }
   }
@@ -144,12 +168,17 @@ public final class Transaction {
       return new int[0];
     }
     flushUpdates();
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (Object[] parameters : interceptor.interceptUpdate(sql, rows)) {
+    List<Object[]> values = List.copyOf(interceptor.interceptUpdate(sql, rows));
+    try (StatementChecksum checksum =
+            observer.beginStatement(other -> other.executeBatch(sql, values));
+        PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (Object[] parameters : values) {
         bindParameters(statement, parameters);
         statement.addBatch();
       }
-      return statement.executeBatch();
+      int[] rowCounts = statement.executeBatch();
+      Arrays.stream(rowCounts).forEach(checksum::addNumber);
+      return rowCounts;
     }
   }
 
@@ -168,13 +197,22 @@ public final class Transaction {
     }
     deferredStatements.add(sql);
     deferredParameters.addAll(Arrays.asList(parameters));
-    try (PreparedStatement statement = executeDeferred(fetchCount)) {
-      try (ResultSet results = statement.getResultSet()) {
-        Row row = new Row(results, interceptor);
-        while (results.next()) {
+    try (StatementChecksum checksum =
+            observer.beginStatement(
+                other -> other.visitRows(sql, fetchCount, row -> {}, parameters));
+        PreparedStatement statement = executeDeferred(fetchCount);
+        ResultSet results = statement.getResultSet()) {
+      Row row = new Row(results, interceptor);
+      while (results.next()) {
+        checksum.addRow(results);
+        try {
           visitor.visitRow(row);
+        } catch (SQLException | RuntimeException | Error failure) {
+          checksum.finishQuery(results);
+          throw failure;
         }
       }
+      checksum.finishQuery(results);
     }
   }
 

@@ -23,6 +23,9 @@ import org.sqlite.SQLiteException;
  * descriptor, and it is no channel, which an interrupt would close.
  */
 final class DatabaseFile {
+  /** Opening a database may change its header. */
+  static final int SQLITE_HEADER_BYTES = 100;
+
   private static final int PAGE_SIZE_OFFSET = 16;
   private static final int VERIFIED_BYTES_PER_CALL = 4 << 20;
 
@@ -30,6 +33,7 @@ final class DatabaseFile {
   private final RandomAccessFile file;
   private final int pageBytes;
   private final byte[] page;
+  private final CRC32C initialChecksum = new CRC32C();
 
   /** By page index, which is SQLite's page number less one. */
   private int[] checksums;
@@ -48,6 +52,15 @@ final class DatabaseFile {
     checksums = new int[Math.toIntExact(file.length() / pageBytes)];
     for (int index = 0; index < checksums.length; index++) {
       checksums[index] = readPage(index, page);
+      int offset = index == 0 ? SQLITE_HEADER_BYTES : 0;
+      initialChecksum.update(page, offset, pageBytes - offset);
+    }
+  }
+
+  /** Throws unless the constructor has read {@code expectedChecksum} after SQLite's header. */
+  void verifyInitialContent(long expectedChecksum) throws SQLException {
+    if (initialChecksum.getValue() != expectedChecksum) {
+      throw createDamageError(path + " is damaged: it differs from the installed snapshot");
     }
   }
 

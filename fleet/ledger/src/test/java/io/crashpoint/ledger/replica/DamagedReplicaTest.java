@@ -36,7 +36,9 @@ final class DamagedReplicaTest {
           "raft/log/",
           "raft/snapshot/",
           "state/ledger.db",
-          "state/ledger.db-wal");
+          "state/ledger.db-wal",
+          "state/mirror.db",
+          "state/mirror.db-wal");
 
   private enum Damage {
     DELETE,
@@ -110,7 +112,9 @@ final class DamagedReplicaTest {
       expectedRows = readRows(replicas);
       replicas.stopMember(damagedId);
       // Closing a replica deletes SQLite's write-ahead log, which a kill would leave.
-      Files.write(replicas.getDirectory(damagedId).resolve("state/ledger.db-wal"), new byte[100]);
+      for (String name : List.of("state/ledger.db-wal", "state/mirror.db-wal")) {
+        Files.write(replicas.getDirectory(damagedId).resolve(name), new byte[100]);
+      }
       damageFile(replicas.getDirectory(damagedId), testCase);
       sources = List.of(replicas.getDirectory(damagedId), replicas.getDirectory(laggingId));
     }

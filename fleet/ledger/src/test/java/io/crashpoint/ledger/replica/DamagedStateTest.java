@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damages the SQLite files of a running replica. */
 final class DamagedStateTest {
@@ -68,28 +70,87 @@ final class DamagedStateTest {
         .hasMessageContaining("a stored value of 17 bytes is damaged");
   }
 
-  /** The query should fail, as in {@link #readReturnsNoDamagedValue}. */
-  @Test
-  void readReturnsDamagedTextAndNumberBecauseOfOpenBug() throws Exception {
+  /** The last three statements return no damaged value, but miss a row. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          ledger.db | first label | SELECT label FROM item
+          mirror.db | first label | SELECT label FROM item
+          ledger.db | ABCD        | SELECT amount FROM counter
+          ledger.db | first label | SELECT 1 FROM item WHERE label = 'first label'
+          ledger.db | FIRST LABEL | SELECT 1 FROM item WHERE upper(label) = 'FIRST LABEL'
+          ledger.db | ABCD        | DELETE FROM counter WHERE amount = 0x41424344
+          """)
+  void transactionOnDamagedTextOrNumberFails(String fileName, String text, String sql)
+      throws Exception {
     executeUpdate("CREATE TABLE counter (amount BIGINT)");
+    executeUpdate("CREATE INDEX item_by_label ON item (upper(label))");
     // SQLite stores this number as the big-endian bytes "ABCD".
     executeUpdate("INSERT INTO counter VALUES (?)", 0x41424344L);
-    readSnapshot(state.captureSnapshot());
-    flipText(file, "first label");
-    flipText(file, "ABCD");
+    restoreSnapshot(readSnapshot(state.captureSnapshot()));
+    flipText(file.resolveSibling(fileName), text);
     dropPageCache();
 
-    ReplicaState.Prepared<List<Object>> read =
-        prepareWork(
-            transaction ->
-                transaction
-                    .queryFirst(
-                        "SELECT label, amount FROM item, counter",
-                        row -> List.<Object>of(row.getString(1), row.getLong(2)))
-                    .orElseThrow());
+    assertThatThrownBy(
+            () ->
+                prepareWork(
+                    transaction ->
+                        sql.startsWith("SELECT")
+                            ? transaction.queryRows(sql, row -> row.getString(1))
+                            : transaction.executeUpdate(sql)))
+        .hasMessageContaining("is damaged");
+  }
 
-    assertThat(read.value()).containsExactly("girst label", 0x40424344L);
-    assertThatThrownBy(state::verifyNextPages).hasMessageContaining("is damaged");
+  @Test
+  void readOfDamagedWriteAheadLogFails() throws Exception {
+    executeUpdate("INSERT INTO item VALUES ('second label', NULL)");
+    flipText(Path.of(file + "-wal"), "second label");
+    dropPageCache();
+
+    assertThatThrownBy(
+            () ->
+                prepareWork(
+                    transaction ->
+                        transaction.queryRows("SELECT label FROM item", row -> row.getString(1))))
+        .hasMessageContaining("is damaged");
+  }
+
+  /** A client would get the exception as the refusal of its request. */
+  @Test
+  void exceptionOfWorkIsReplacedOnlyIfItReadDamage() throws Exception {
+    executeUpdate("INSERT INTO item VALUES ('second label', NULL)");
+    readSnapshot(state.captureSnapshot());
+    Database.Work<Object> work =
+        transaction ->
+            transaction.queryRows(
+                "SELECT label FROM item",
+                row -> {
+                  throw new IllegalArgumentException(row.getString(1));
+                });
+    assertThatThrownBy(() -> prepareWork(work)).hasMessage("first label");
+    assertThatThrownBy(() -> executeUpdate("DELETE FROM absent"))
+        .hasMessageContaining("no such table");
+    assertThat(listContents()).hasSize(2);
+
+    flipText(file, "first label");
+    dropPageCache();
+
+    assertThatThrownBy(() -> prepareWork(work)).hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void installFindsDamageOfReceivedFile() throws Exception {
+    byte[] snapshot = readSnapshot(state.captureSnapshot());
+    StateMachine.SnapshotSink sink = state.beginRestore(null);
+    for (int offset = 0; offset < snapshot.length; offset += 64) {
+      sink.writeBytes(ByteBuffer.wrap(snapshot, offset, Math.min(64, snapshot.length - offset)));
+    }
+    flipText(Path.of(file + ".received"), "first label");
+
+    assertThatThrownBy(sink::finishRestore).hasStackTraceContaining("differs from the installed");
   }
 
   @Test
