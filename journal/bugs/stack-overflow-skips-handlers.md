@@ -1,8 +1,8 @@
 # A stack overflow skips the innermost `finally` blocks, and can leave a monitor held
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `RealJvmComparisonTest.stackOverflowSkipsFinallyBlocksBecauseOfOpenBug`
+- Test: `RealJvmComparisonTest.stackOverflowRunsEveryHandlerAndReleasesEveryLock`, `stackOverflowRunsEveryCatchBlock`
 
 ## Symptom
 
@@ -15,6 +15,7 @@ A simulated thread recurses through `finally` or `synchronized`, and catches the
 | A synchronized block | The JVM looped until it was killed | The monitor stayed held once |
 
 The numbers depend on what the JVM has compiled. A library that recovers from an overflow can thus be blamed for a deadlock, and its trace can differ between executions.
+A `ReentrantLock` stayed held too, a target without threads skipped `catch` blocks, and an overflow inside the scheduler left its thread suspended forever.
 This was shown with a test fixture, not with a campaign.
 
 ## Cause
@@ -24,9 +25,13 @@ The handler of a synchronized block covered itself, and so repeated the call for
 
 ## Fix
 
-None yet. These were rejected by argument:
+Each method with a handler begins with a probe for 24 KiB of stack, and each suspension with one for 8 KiB (`StackReserve`). So the overflow comes before the first protected range, and before the scheduler changes.
+A probe is a method with a large frame, whose space HotSpot tests even in compiled code. It took 4.4 ns in a microbenchmark.
+The test passes on JDK 17 and 25, also with only C1 and with only C2. As on a real JVM, the depth of an overflow still depends on what is compiled.
 
-- Restoring the coverage brings back the endless loop, also for a library whose recursion is a real bug, and leaves the other two rows.
-- Reporting each caught overflow as an escape would [reject correct code](caught-stack-overflow-is-escape.md), and turn an endless recursion in an executor's task into an error.
-
-An exact fix must reserve the stack for the guard and the release before each protected range begins.
+| Rejected | Why |
+|---|---|
+| A reserve of 16 KiB | The first overflow still skipped 44 to 52 handlers under C1. Loading a class that a handler names probably needs more |
+| A reserve of 32 KiB | A probe took 26 ns |
+| Restoring the handler's coverage of itself | By argument: it brings back the endless loop, and leaves the other rows |
+| Reporting each caught overflow as an escape | It would [reject correct code](caught-stack-overflow-is-escape.md) |

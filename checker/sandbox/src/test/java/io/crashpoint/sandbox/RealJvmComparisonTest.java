@@ -290,15 +290,17 @@ class RealJvmComparisonTest {
         .hasMessageContainingAll("escapes the simulation", cause);
   }
 
-  /** See journal/bugs/stack-overflow-skips-handlers.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"finally", "catch", "method", "block", "leaf", "lock", "park"})
+  void stackOverflowRunsEveryHandlerAndReleasesEveryLock(String kind) {
+    assertThat(
+            new FixtureNode(1).callMethod(threadedTarget, "OverflowLibrary.overflowInThread", kind))
+        .isEqualTo(0);
+  }
+
   @Test
-  void stackOverflowSkipsFinallyBlocksBecauseOfOpenBug() throws Exception {
-    Object expected = OverflowLibrary.countSkippedHandlers("/");
-    assertThat(expected).isEqualTo(0);
-    expectMismatch(
-        "countSkippedHandlers",
-        new FixtureNode(1).callMethod(threadedTarget, "OverflowLibrary.countSkippedHandlers", "/"),
-        expected);
+  void stackOverflowRunsEveryCatchBlock(@TempDir Path directory) throws Exception {
+    assertResultOfRealJvm(OverflowLibrary.class, "countSkippedCatchBlocks", directory);
   }
 
   private static void expectMismatch(String methodName, Object actual, Object expected) {

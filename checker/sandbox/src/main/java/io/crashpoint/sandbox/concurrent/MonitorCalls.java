@@ -131,6 +131,11 @@ public final class MonitorCalls {
     }
   }
 
+  /** Begins each method that calls {@link #shouldSkipHandler}, and so links this class early. */
+  public static void reserveStack() {
+    UnsupportedCalls.reserveStack();
+  }
+
   /**
    * Called at the start of every exception handler; returns true if the node has ended. It also
    * sees the errors that must end the run, which a future or a catch block would hide.
@@ -138,12 +143,16 @@ public final class MonitorCalls {
   public static boolean shouldSkipHandler(Throwable exception) {
     ThreadScheduler scheduler = ThreadScheduler.findCurrent();
     UnsupportedCalls.checkCaught(exception);
-    SimulatedThread.checkStackOverflow(exception);
-    if (scheduler != null && UnsupportedCalls.isOutOfMemory(exception)) {
-      scheduler.getHost().reportUncaughtException("", exception);
-    }
-    if (scheduler != null) {
-      scheduler.getHost().noteCaughtException(exception);
+    try {
+      SimulatedThread.checkStackOverflow(exception);
+      if (scheduler != null && UnsupportedCalls.isOutOfMemory(exception)) {
+        scheduler.getHost().reportUncaughtException("", exception);
+      }
+      if (scheduler != null) {
+        scheduler.getHost().noteCaughtException(exception);
+      }
+    } catch (StackOverflowError overflow) {
+      // A first call loads classes, which can exceed the reserve. The handler must still run.
     }
     return scheduler != null && !scheduler.getHost().isAlive();
   }

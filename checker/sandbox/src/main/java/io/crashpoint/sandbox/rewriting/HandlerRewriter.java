@@ -32,6 +32,9 @@ final class HandlerRewriter extends ClassVisitor {
     return new MethodNode(Opcodes.ASM9, access, name, descriptor, signature, exceptions) {
       @Override
       public void visitEnd() {
+        if (tryCatchBlocks.stream().anyMatch(block -> block.type != null)) {
+          reserveStack(this, UnsupportedCalls.class);
+        }
         addOutOfMemoryHandler(this);
         // A call in the handler of a synchronized block would keep the JIT from compiling it.
         for (AbstractInsnNode start :
@@ -46,6 +49,16 @@ final class HandlerRewriter extends ClassVisitor {
         accept(next);
       }
     };
+  }
+
+  /**
+   * Makes {@code method} overflow the stack before its first protected range, if the sandbox's
+   * calls in a handler or at a monitor could do so later. That would skip the handler.
+   */
+  static void reserveStack(MethodNode method, Class<?> guardClass) {
+    MethodNode code = new MethodNode(Opcodes.ASM9);
+    CallRewriter.emitRuntimeCall(code, guardClass, "reserveStack", "()V");
+    method.instructions.insert(code.instructions);
   }
 
   /**
