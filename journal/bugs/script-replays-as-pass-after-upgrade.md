@@ -1,8 +1,8 @@
 # A script of an earlier release replays as a pass, although its bug remains
 
-- State: open
+- State: fixed
 - Found by: CI
-- Test: `.ci/previous-release` expects the pass of five scripts as a failure, and requires that `check` finds each one's violation
+- Test: `ScriptReplayIT`, `.ci/previous-release`
 
 ## Symptom
 
@@ -11,9 +11,19 @@ The hand-written scripts J1, K10, K12, K22 and R7 of releases 0.1.0 to 0.4.0 rep
 ## Cause
 
 A script has no `finding` section and records no timing. `replay` makes one run with the default seed, whose delays changed in 0.5.0.
-Only a finding file makes it try other timings.
+Only a finding file made it try other timings.
 
-## State
+## Fix
 
-CI had accepted any outcome of any shipped file, if 100 runs found any violation. It now names each file that does not violate, with its exact outcome.
-A fix that is left to try: `replay` tries other timings before it passes a script without `scenario_seed`.
+`FindingRerun` also searches for a script. If the own run passes or misses a fault, it tries the seeds 1 to 100 with the same faults, and replays the first violation.
+A comment `# Expected: TEXT`, which the shipped scripts have had since 0.3.0, names the violation. Others are then ignored, so a fix is confirmed on a library
+with other bugs, and the search also moves the faults as for a finding file. Without it, a file with `scenario_seed` still makes one run:
+[a recorded run must keep its campaign's verdict](retimed-finding-replays-as-pass.md).
+
+The five scripts show their bugs at the seeds 2 to 13. So do J3, J4, R8 and R11, which had become inconclusive, and S1 and S2 of 0.3.0 and 0.4.0.
+SOFAJRaft's F1, which the bundled version has fixed, still passes, in 9 s.
+
+A script that passes now costs up to 100 runs, or a million events. Without the comment, a script whose runs are long passes after fewer seeds,
+since it states no violation that the pass would deny.
+
+CI had accepted any outcome of any shipped file, if 100 runs found any violation. It now requires the message of each file's bug from `replay`.

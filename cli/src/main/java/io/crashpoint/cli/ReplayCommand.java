@@ -15,7 +15,6 @@ import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.launcher.StandardOutput;
-import io.crashpoint.model.Verdict;
 import io.crashpoint.model.Violation;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.ReplayCommands;
@@ -322,7 +321,7 @@ final class ReplayCommand implements Callable<Integer> {
 
   private FindingRerun.@Nullable Recurrence findRecurrence(
       Build build, CampaignConfig config, Evidence evidence) {
-    if (evidence.outcome().verdict() != Verdict.PASS) {
+    if (!FindingRerun.needsOtherTimings(config, evidence.outcome())) {
       return null;
     }
     var budget =

@@ -45,6 +45,7 @@ public final class FindingMatcher {
   private final ParsedSignature expected;
   private final Set<String> otherIds;
   private final Scenario scenario;
+  private final @Nullable ScriptExpectation script;
   private @Nullable Set<String> fileRoles;
 
   /**
@@ -58,6 +59,7 @@ public final class FindingMatcher {
     header = finding.finding();
     expected = ParsedSignature.parseSignature(header.getOrDefault("signature", ""));
     scenario = build.createScenario(finding);
+    script = ScriptExpectation.readExpectation(finding).orElse(null);
   }
 
   /** {@code causes} are those of the violation of {@code outcome}; none without a violation. */
@@ -90,6 +92,9 @@ public final class FindingMatcher {
   }
 
   Match matchCause(Violation violation, Cause cause) {
+    if (script != null) {
+      return script.isMetBy(violation) ? Match.SAME : Match.UNRELATED;
+    }
     if (hasSignature()
         ? cause.signature().equals(header.get("signature"))
         : cause.id().equals(header.get("id"))) {

@@ -95,6 +95,7 @@ public final class FindingRerun {
   private final ScenarioVariants variants;
   private final RerunBudget budget;
   private final RerunPart part;
+  private final @Nullable ScriptExpectation script;
   private int neighbourCount;
   private boolean skipped;
 
@@ -117,6 +118,7 @@ public final class FindingRerun {
     recorded = new RecordedScenario(build, config, PROFILE_PREFIX + file.id());
     matcher = new FindingMatcher(build, config, otherIds);
     variants = new ScenarioVariants(recorded, part);
+    script = ScriptExpectation.readExpectation(config).orElse(null);
   }
 
   /** Returns the configuration of the seeds in the result of {@code file}. */
@@ -183,12 +185,14 @@ public final class FindingRerun {
 
   /**
    * For a {@code config} whose own scenario passes, returns a run with another timing that shows
-   * its finding, or else why that pass is no fix. Returns nothing if the pass stands.
+   * its finding, or else why that pass is no fix. Returns nothing if the pass stands. The finding
+   * of a script is its {@link ScriptExpectation}.
    */
   public static Optional<Recurrence> findRecurrence(
       Build build, CampaignConfig config, RerunBudget budget) {
     try (RunStarts unused = new RunStarts(budget::countRun)) {
       return Optional.ofNullable(config.finding().get("id"))
+          .or(() -> ScriptExpectation.readExpectation(config).map(expectation -> "script"))
           .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
           .map(file -> new FindingRerun(build, file, Set.of(), budget, RerunPart.WHOLE))
           .flatMap(
@@ -204,12 +208,20 @@ public final class FindingRerun {
     }
   }
 
+  /** Returns whether {@link #findRecurrence} may turn {@code outcome} into another verdict. */
+  public static boolean needsOtherTimings(CampaignConfig config, RunOutcome outcome) {
+    return outcome.verdict() == Verdict.PASS
+        || (outcome.violation() == null
+            && outcome.statistics().isScenarioIncomplete()
+            && ScriptExpectation.readExpectation(config).isPresent());
+  }
+
   private Optional<Recurrence> findUndecidedRecurrence() {
     return describeDoubt()
         .map(doubt -> "the file's own run passes, but " + doubt)
         .or(
             () ->
-                budget.isExhausted() && !variants.hasMinimumCount()
+                budget.isExhausted() && namesViolation() && !variants.hasMinimumCount()
                     ? Optional.of(budget.describeExhaustion())
                     : Optional.empty())
         .map(description -> new Recurrence(description, null));
@@ -225,10 +237,16 @@ public final class FindingRerun {
   }
 
   private Recurrence createRecurrence(String source) {
-    String prefix = "the file's own run passes, but " + source;
+    String prefix =
+        (script == null
+                ? "the file's own run passes, but "
+                : "the script's own run breaks no rule, but ")
+            + source;
     return isIdentified()
         ? new Recurrence(
-            prefix + " shows the finding, and is replayed instead",
+            prefix
+                + (namesViolation() ? " shows the finding" : " does")
+                + ", and is replayed instead",
             getGroup(shownIds.get(0))
                 .example()
                 .createScenario(build.createFactory(recorded.getConfig())))
@@ -244,6 +262,16 @@ public final class FindingRerun {
 
   /** Returns the kind of run that shows the finding, if one does. */
   private Optional<String> searchOtherTimings() {
+    if (script != null) {
+      ScenarioVariants reseeded = ScenarioVariants.createReseeded(recorded);
+      if (runVariants(reseeded)) {
+        return Optional.of("its run with scenario_seed " + reseeded.getVariantCount());
+      }
+      if (!namesViolation()) {
+        // A violation after another fault would say nothing about this script.
+        return Optional.empty();
+      }
+    }
     List<Schedule> neighbours =
         callWatched(() -> NeighbouringFaults.listSchedules(recorded, NEIGHBOUR_DISTANCE));
     neighbourCount = neighbours.size();
@@ -256,13 +284,22 @@ public final class FindingRerun {
         return Optional.empty();
       }
     }
+    return runVariants(variants) ? Optional.of("a variant of its scenario") : Optional.empty();
+  }
+
+  /** Returns whether one of {@code candidates} shows the finding. */
+  private boolean runVariants(ScenarioVariants candidates) {
     var unused =
-        variants.runUntil(
+        candidates.runUntil(
             (schedule, outcome) -> {
               addFindings(schedule, outcome);
               return isShown() || budget.isExhausted();
             });
-    return isShown() ? Optional.of("a variant of its scenario") : Optional.empty();
+    return isShown();
+  }
+
+  private boolean namesViolation() {
+    return script == null || !script.message().isEmpty();
   }
 
   private Result createFailure(EarlierFinding earlier, Verdict verdict, String detail) {
@@ -343,7 +380,7 @@ public final class FindingRerun {
 
   /** Returns whether the run that shows the finding has more than its rule in common with it. */
   private boolean isIdentified() {
-    return matcher.hasSignature() || shownIds.contains(file.id());
+    return script != null || matcher.hasSignature() || shownIds.contains(file.id());
   }
 
   private void runSchedule(Schedule schedule) {

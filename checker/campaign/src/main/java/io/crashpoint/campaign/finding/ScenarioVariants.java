@@ -47,6 +47,7 @@ public final class ScenarioVariants {
   private final int maxVariantCount;
   private final RecordedScenario recorded;
   private final RandomStream random;
+  private final boolean movesFaults;
 
   private int variantCount;
   private int passedCount;
@@ -54,7 +55,7 @@ public final class ScenarioVariants {
   private long work;
 
   ScenarioVariants(RecordedScenario recorded, int maxVariantCount) {
-    this(recorded, MIN_VARIANT_COUNT, maxVariantCount, 0);
+    this(recorded, MIN_VARIANT_COUNT, maxVariantCount, 0, /* movesFaults= */ true);
   }
 
   /** The positive stream indexes belong to {@link #drawScenario}. */
@@ -63,15 +64,26 @@ public final class ScenarioVariants {
         recorded,
         part.countRuns(MIN_VARIANT_COUNT),
         part.countRuns(MAX_VARIANT_COUNT),
-        -part.index());
+        -part.index(),
+        /* movesFaults= */ true);
   }
 
   private ScenarioVariants(
-      RecordedScenario recorded, int minVariantCount, int maxVariantCount, long streamIndex) {
+      RecordedScenario recorded,
+      int minVariantCount,
+      int maxVariantCount,
+      long streamIndex,
+      boolean movesFaults) {
+    this.movesFaults = movesFaults;
     this.recorded = recorded;
     this.minVariantCount = minVariantCount;
     this.maxVariantCount = maxVariantCount;
     random = new RandomStream(0, "variants", streamIndex);
+  }
+
+  /** Returns variants that differ from {@code recorded} only in their seed. */
+  static ScenarioVariants createReseeded(RecordedScenario recorded) {
+    return new ScenarioVariants(recorded, 1, MAX_VARIANT_COUNT, 0, /* movesFaults= */ false);
   }
 
   /**
@@ -80,7 +92,8 @@ public final class ScenarioVariants {
    */
   public static Draw drawScenario(Build build, CampaignConfig finding, long number) {
     RecordedScenario recorded = new RecordedScenario(build, finding, "variant");
-    ScenarioVariants variants = new ScenarioVariants(recorded, 1, 1, number + 1);
+    ScenarioVariants variants =
+        new ScenarioVariants(recorded, 1, 1, number + 1, /* movesFaults= */ true);
     Schedule schedule = runWatched(variants::drawVariant);
     return new Draw(variants.createVariant(schedule), variants.drawRunCount);
   }
@@ -137,6 +150,10 @@ public final class ScenarioVariants {
    * no call left for a fault would test nothing, so it is drawn again.
    */
   private Schedule drawVariant() {
+    if (!movesFaults) {
+      // Short seeds are easy to copy into the script.
+      return Schedule.createFresh(0, variantCount + 1).withFaults(recorded.getSchedule().faults());
+    }
     Scenario original = recorded.createScenario(recorded.getSchedule());
     long seed =
         !original.faults().isEmpty() && random.drawPercent(30)
