@@ -1,8 +1,10 @@
 package io.crashpoint.campaign.task;
 
 import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RerunPart;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -18,6 +20,9 @@ final class RerunState {
   private final TreeMap<Integer, TaskOutput> outputsByFinding = new TreeMap<>();
   private final TreeMap<Integer, TreeMap<Integer, TaskOutput>> partOutputsByFinding =
       new TreeMap<>();
+
+  /** For each rerun that has ended without a result, that of the parts which have one. */
+  private final TreeMap<Integer, FindingRerun.Result> partialResultsByFinding = new TreeMap<>();
 
   static CampaignTask.Rerun createFirstTask(CampaignInputs inputs, int findingIndex) {
     return new CampaignTask.Rerun(
@@ -35,8 +40,14 @@ final class RerunState {
     boolean isOpen = output instanceof TaskOutput.Reran reran && !reran.result().isFinal();
     if (outputs.size() == partCount || (isFirst && !isOpen)) {
       partOutputsByFinding.remove(findingIndex);
-      outputsByFinding.put(
-          findingIndex, outputs.values().stream().reduce(RerunState::mergeOutputs).orElseThrow());
+      TaskOutput merged = outputs.values().stream().reduce(RerunState::mergeOutputs).orElseThrow();
+      outputsByFinding.put(findingIndex, merged);
+      for (TaskOutput part : outputs.values()) {
+        if (!(merged instanceof TaskOutput.Reran) && part instanceof TaskOutput.Reran reran) {
+          partialResultsByFinding.merge(
+              findingIndex, reran.result(), FindingRerun.Result::mergePart);
+        }
+      }
       return List.of();
     }
     return IntStream.range(1, isFirst ? partCount : 1)
@@ -52,6 +63,13 @@ final class RerunState {
     return second instanceof TaskOutput.Reran later
         ? new TaskOutput.Reran(earlier.result().mergePart(later.result()))
         : second;
+  }
+
+  /** Returns what a rerun that has ended has shown, even if one of its parts has no result. */
+  Optional<FindingRerun.Result> findResult(int findingIndex) {
+    return outputsByFinding.get(findingIndex) instanceof TaskOutput.Reran reran
+        ? Optional.of(reran.result())
+        : Optional.ofNullable(partialResultsByFinding.get(findingIndex));
   }
 
   /** Returns the outputs of the reruns that have ended, by the index of their finding. */

@@ -163,17 +163,24 @@ public final class StateReports {
         if (!reran.result().skipped()) {
           earlierFindings.add(reran.result().earlier());
         }
-      } else if (output instanceof TaskOutput.Overdue) {
-        FindingFile file = inputs.listEarlierFindings().get(index);
-        String detail = "its rerun did not end within --time-limit";
-        checks.add(
-            new Check(FindingRerun.PROFILE_PREFIX + file.id(), Verdict.INCONCLUSIVE, detail));
-        earlierFindings.add(file.createUnreproduced(detail));
-      } else {
-        String detail = "a rerun failed: " + ((TaskOutput.Failed) output).message();
-        checks.add(new Check("earlier findings", Verdict.ERROR, detail));
-        earlierFindings.add(inputs.listEarlierFindings().get(index).createUnreproduced(detail));
+        continue;
       }
+      FindingFile file = inputs.listEarlierFindings().get(index);
+      Check check =
+          output instanceof TaskOutput.Failed failed
+              ? new Check("earlier findings", Verdict.ERROR, "a rerun failed: " + failed.message())
+              : new Check(
+                  FindingRerun.PROFILE_PREFIX + file.id(),
+                  Verdict.INCONCLUSIVE,
+                  "its rerun did not end within --time-limit");
+      checks.add(check);
+      // Another part may have shown the finding, but cannot show its absence.
+      earlierFindings.add(
+          state
+              .findRerunResult(index)
+              .map(FindingRerun.Result::earlier)
+              .filter(earlier -> earlier.status() == FindingStatus.ONGOING)
+              .orElseGet(() -> file.createUnreproduced(check.detail())));
     }
     return earlierFindings;
   }

@@ -50,6 +50,22 @@ final class RerunStateTest {
     }
   }
 
+  @Test
+  void keepsResultOfOnePartIfAnotherHasNone() {
+    for (TaskOutput failure :
+        List.of(new TaskOutput.Overdue(), new TaskOutput.Failed("exit", ""))) {
+      for (int failedIndex = 0; failedIndex < 2; failedIndex++) {
+        RerunState state = new RerunState();
+        List<CampaignTask.Rerun> tasks = state.addOutput(FIRST_TASK, FIXED);
+        state.addOutput(tasks.get(failedIndex), failure);
+        state.addOutput(tasks.get(1 - failedIndex), ONGOING);
+
+        assertThat(state.getOutputs()).containsEntry(0, failure);
+        assertThat(state.findResult(0)).contains(((TaskOutput.Reran) ONGOING).result());
+      }
+    }
+  }
+
   private static TaskOutput mergeParts(TaskOutput third, TaskOutput second) {
     RerunState state = new RerunState();
     List<CampaignTask.Rerun> tasks = state.addOutput(FIRST_TASK, FIXED);
