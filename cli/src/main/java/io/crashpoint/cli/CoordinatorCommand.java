@@ -91,7 +91,7 @@ final class CoordinatorCommand implements Callable<Integer> {
       }
       CoordinatorSettings settings = readSettings(7420);
       String url = chooseDatabaseUrl();
-      SqliteFiles.warnOfMissingLog(url);
+      SqliteFiles.checkWriteAheadLog(url);
       try (var unusedLock = SqliteFiles.lockLedger(url);
           Ledger ledger = openLedger(url)) {
         // An exit inside a SQLite transaction would leave a file that is invalid without its

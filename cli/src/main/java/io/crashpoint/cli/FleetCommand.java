@@ -210,13 +210,14 @@ final class FleetCommand {
               paramLabel = "DURATION",
               defaultValue = "168h",
               description =
-                  "Keeps campaigns that were submitted more recently (default: ${DEFAULT-VALUE}).")
+                  "Keeps campaigns that were submitted more recently. Only time in which a coordinator ran counts (default: ${DEFAULT-VALUE}).")
           String minimumAge)
       throws IOException, InterruptedException {
     long minimumAgeMillis = CoordinatorOptions.parseDuration("--older-than", minimumAge).toMillis();
     CoordinatorClient client = coordinators.createClient();
     for (CampaignStatus campaign : client.retryRequest(TIMEOUT, client::listCampaigns)) {
-      if (campaign.state() != CampaignState.RUNNING && campaign.ageMillis() >= minimumAgeMillis) {
+      if (campaign.state() != CampaignState.RUNNING
+          && campaign.retainedMillis() >= minimumAgeMillis) {
         System.out.println(
             "deleted "
                 + client.retryRequest(

@@ -155,7 +155,7 @@ final class ManualProceduresIT {
               + findText(MANUAL, "stop the coordinator, and copy `(.*?)`")
               + " copy");
     }
-    assertThat(runShell(0, "crashpoint fleet init --data setup --from partial/ledger.db a,b,c"))
+    assertThat(runShell(2, "crashpoint fleet init --data setup --from partial/ledger.db a,b,c"))
         .contains("ledger.db-wal does not exist");
     try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(copy))) {
       assertThat(ledger.teams().findToken(tokenHash).orElseThrow().revoked()).isTrue();

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.ledger.Ledger;
+import io.crashpoint.ledger.LedgerImport;
+import io.crashpoint.ledger.TeamTable;
+import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.LedgerException;
 import io.crashpoint.ledger.database.NotDurableException;
+import io.crashpoint.ledger.message.TeamToken;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -191,6 +195,36 @@ final class PostgresLedgerCheck {
     try (Ledger restored = Ledger.openUrl(store.getUrl())) {
       assertThat(restored.artifacts().findArtifact(hash)).isPresent();
       assertThat(restored.artifacts().findArtifact(laterHash)).isEmpty();
+    }
+  }
+
+  @Test
+  void restoreOfDumpRevivesNoToken() throws Exception {
+    String assignment = "URL='" + store.getUrl().substring("jdbc:".length()) + "'; ";
+    TeamToken token =
+        ledger
+            .teams()
+            .createToken(new TeamToken.Request(TeamTable.computeHash("a"), "team", false));
+    store.runShell(assignment + readDocumentedCommand("pg_dump"));
+    store.runQuery("VACUUM (FULL, FREEZE)");
+    ledger.migrateSchema();
+    assertThat(ledger.teams().listTokens()).noneMatch(TeamToken::revoked);
+    ledger.teams().revokeToken(token.getId());
+
+    store.runShell(assignment + readDocumentedCommand("pg_restore"));
+
+    try (Database imported = Database.openUrl(Ledger.createSqliteUrl(directory))) {
+      LedgerImport.copyLedger(store.getUrl(), imported, directory);
+      assertThat(Ledger.wrapDatabase(imported).teams().listTokens())
+          .singleElement()
+          .matches(TeamToken::revoked);
+    }
+    try (Ledger restored = Ledger.openUrl(store.getUrl())) {
+      assertThat(restored.teams().listTokens()).singleElement().matches(TeamToken::revoked);
+      String newHash = TeamTable.computeHash("b");
+      restored.teams().createToken(new TeamToken.Request(newHash, "team", false));
+      restored.migrateSchema();
+      assertThat(restored.teams().findToken(newHash).orElseThrow().revoked()).isFalse();
     }
   }
 

@@ -82,10 +82,10 @@ public final class CampaignTable {
           checkPriority(transaction, teamName, submission.priority());
           transaction.executeUpdate(
               """
-          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties, team_name)
-          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?, ?, ?)
+          INSERT INTO campaign (id, submission_key, checker_id, priority, time_limit_millis, heap_bytes, state, created_at, labels, schedule, system_properties, team_name, retained_since)
+          VALUES (?, ?, ?, ?, ?, ?, 'RUNNING', %s, ?, ?, ?, ?, %s)
           """
-                  .formatted(transaction.getTimeMillis()),
+                  .formatted(transaction.getTimeMillis(), RetentionClock.NOW),
               id,
               submission.key(),
               checkerId,

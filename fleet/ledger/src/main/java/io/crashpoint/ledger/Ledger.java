@@ -1,6 +1,10 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.PostgresRestoreDetector;
+import io.crashpoint.ledger.database.RestoreDetector;
+import io.crashpoint.ledger.database.RevocationFile;
+import io.crashpoint.ledger.database.SqliteFiles;
 import io.crashpoint.ledger.database.ThrottledDatabase;
 import java.nio.file.Path;
 
@@ -25,17 +29,25 @@ public record Ledger(
    */
   public static Ledger openUrl(String url) {
     Database database = Database.openUrl(url);
+    Path file = SqliteFiles.findFile(url);
+    Ledger ledger =
+        wrapDatabase(
+            database, file == null ? new PostgresRestoreDetector() : new RevocationFile(file));
     try {
-      Schema.migrateDatabase(database);
+      ledger.migrateSchema();
     } catch (RuntimeException exception) {
       database.close();
       throw exception;
     }
-    return wrapDatabase(database);
+    return ledger;
   }
 
   /** Returns the ledger in {@code database}, whose schema may still need {@link #migrateSchema}. */
   public static Ledger wrapDatabase(Database database) {
+    return wrapDatabase(database, RestoreDetector.NONE);
+  }
+
+  private static Ledger wrapDatabase(Database database, RestoreDetector restoreDetector) {
     Database throttled = new ThrottledDatabase(database);
     return new Ledger(
         database,
@@ -43,7 +55,7 @@ public record Ledger(
         new TaskTable(throttled),
         new ArtifactTable(throttled),
         new HistoryTable(throttled),
-        new TeamTable(throttled));
+        new TeamTable(throttled, restoreDetector));
   }
 
   /** Returns the URL of the SQLite ledger in {@code directory}. */
@@ -54,6 +66,7 @@ public record Ledger(
   /** Creates or migrates the tables of a database that was replaced since it was opened. */
   public void migrateSchema() {
     Schema.migrateDatabase(database);
+    teams.revokeRevivedTokens();
   }
 
   /**
@@ -65,12 +78,8 @@ public record Ledger(
       return;
     }
     migrateSchema();
-    int revokedCount = mayBeStale ? teams.revokeAllTokens() : 0;
-    if (revokedCount > 0) {
-      System.err.println(
-          "note: revoked the teams' tokens ("
-              + revokedCount
-              + "), since --from may lack their revocation; replace them with `crashpoint fleet token create`");
+    if (mayBeStale) {
+      database.runLockedTransaction(RestoreDetector::revokeAllTokens);
     }
   }
 

@@ -2,6 +2,9 @@ package io.crashpoint.ledger;
 
 import io.crashpoint.launcher.PrivateDirectories;
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.PostgresRestoreDetector;
+import io.crashpoint.ledger.database.RestoreDetector;
+import io.crashpoint.ledger.database.RevocationFile;
 import io.crashpoint.ledger.database.SqliteFiles;
 import io.crashpoint.ledger.database.Transaction;
 import java.io.IOException;
@@ -44,18 +47,27 @@ public final class LedgerImport {
     }
     try (Database copy = Database.openUrl(Ledger.createSqliteUrl(directory))) {
       if (sourceFile != null) {
+        SqliteFiles.checkWriteAheadLog(url);
         copy.runTransaction(transaction -> checkCopy(transaction, sourceFile));
+        Schema.migrateDatabase(copy);
+        RevocationFile revocations = new RevocationFile(sourceFile);
+        copy.runTransaction(revocations::applyRevocations);
       } else {
         try (Database source = Database.openUrl(url)) {
-          source.runTransaction(
-              transaction -> {
-                transaction.executeUpdate(
-                    "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
-                return copyTables(transaction, copy);
-              });
+          boolean restored =
+              source.runTransaction(
+                  transaction -> {
+                    transaction.executeUpdate(
+                        "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY");
+                    copyTables(transaction, copy);
+                    return PostgresRestoreDetector.isRestored(transaction);
+                  });
+          Schema.migrateDatabase(copy);
+          if (restored) {
+            copy.runTransaction(RestoreDetector::revokeAllTokens);
+          }
         }
       }
-      Schema.migrateDatabase(copy);
       copy.runTransaction(transaction -> copyTables(transaction, target));
     } finally {
       Files.delete(PrivateDirectories.createEmptyDirectory(directory));

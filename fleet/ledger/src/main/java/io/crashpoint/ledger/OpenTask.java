@@ -21,7 +21,9 @@ final class OpenTask {
   /** Bounds the attempts of a task that ends its whole worker, which then reports no failure. */
   static final int MAX_EXPIRED_COUNT = 10;
 
-  /** From this attempt on, a failure counts also on a worker that has completed no task. */
+  /**
+   * From this attempt on, a failure counts also on a worker whose results are of another campaign.
+   */
   static final int MAX_INCONCLUSIVE_ATTEMPT = 10;
 
   /** Each failed step costs another attempt, so a task with this many makes no further step. */

@@ -224,8 +224,7 @@ final class RequestRecorder {
     WorkerFailures workerFailures = getCampaign(task).workerFailures;
     boolean inconclusive =
         lease.heapBytes() == Lease.WHOLE_HEAP
-            && lease.attempt() < OpenTask.MAX_INCONCLUSIVE_ATTEMPT
-            && !workerFailures.isFailureConclusive(workerId);
+            && !workerFailures.isFailureConclusive(workerId, lease.attempt());
     task.countFailure(workerId, failure);
     if (inconclusive) {
       task.failureCount = Math.min(task.failureCount, OpenTask.MAX_FAILURE_COUNT - 1);

@@ -4,9 +4,9 @@ import io.crashpoint.ledger.database.Transaction;
 import java.sql.SQLException;
 
 /**
- * The clock of campaign.reported_at and artifact.uploaded_at. It advances only while cycles commit,
- * and in bounded steps, so that a wrong wall clock deletes nothing. The time 0 precedes every
- * retention period.
+ * The clock of campaign.reported_at, campaign.retained_since and artifact.uploaded_at. It advances
+ * only while cycles commit, and in bounded steps, so that a wrong wall clock deletes nothing. The
+ * time 0 precedes every retention period.
  */
 final class RetentionClock {
   /** An SQL expression for the current time in milliseconds. */

@@ -137,7 +137,11 @@ final class Schema {
             campaign_id TEXT, worker_id TEXT, failure_count INTEGER NOT NULL, PRIMARY KEY (campaign_id, worker_id));
           CREATE TABLE artifact_part (hash TEXT, part_index INTEGER, part_hash TEXT NOT NULL, PRIMARY KEY (hash, part_index));
           ALTER TABLE worker ADD COLUMN stalled BOOLEAN NOT NULL DEFAULT FALSE;
+          ALTER TABLE worker ADD COLUMN result_campaign_id TEXT NOT NULL DEFAULT '';
           ALTER TABLE campaign ADD COLUMN summary BYTEA;
+          ALTER TABLE campaign ADD COLUMN retained_since BIGINT NOT NULL DEFAULT 0;
+          UPDATE campaign SET retained_since = (SELECT millis FROM retention_clock);
+          CREATE TABLE token_store (identity TEXT NOT NULL);
           UPDATE campaign SET state = 'CANCELLED', stop_cause = 'an upgrade of Crashpoint interrupted it' WHERE state = 'RUNNING';
           UPDATE campaign SET reported_at = (SELECT millis FROM retention_clock) WHERE reported_at > 0 OR (state = 'CANCELLED' AND reported_at IS NULL);
           DELETE FROM open_task;

@@ -78,12 +78,14 @@ final class StatusQueries {
     return transaction.queryRows(
         """
         SELECT id, checker_id, labels, priority, state, stop_cause, created_at, time_limit_millis, schedule, %3$s,
+          %4$s - retained_since AS retained_millis,
           (SELECT millis FROM clock WHERE checker_id = campaign.checker_id) AS clock_millis,
           (SELECT count(DISTINCT worker_id) FROM open_task WHERE campaign_id = campaign.id AND worker_id <> '' AND %2$s) AS worker_count,
           CASE state WHEN 'RUNNING' THEN (SELECT count(*) FROM worker WHERE checker_id = campaign.checker_id AND %2$s) ELSE 0 END AS fleet_size
         FROM campaign JOIN merge_result ON campaign_id = id %1$s
         """
-            .formatted(clauses, formatRecentCycleCondition(transaction), mergeColumns),
+            .formatted(
+                clauses, formatRecentCycleCondition(transaction), mergeColumns, RetentionClock.NOW),
         row -> readStatus(transaction, row, mergeMapper.mapRow(row)),
         parameters);
   }
@@ -102,6 +104,7 @@ final class StatusQueries {
         row.getString("stop_cause"),
         row.getLong("created_at"),
         transaction.getTimeMillis() - row.getLong("created_at"),
+        row.getLong("retained_millis"),
         row.getLong("time_limit_millis"),
         new CampaignStatus.Activity(
             schedule.getElapsedMillis(),

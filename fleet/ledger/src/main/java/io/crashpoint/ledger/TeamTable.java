@@ -1,6 +1,7 @@
 package io.crashpoint.ledger;
 
 import io.crashpoint.ledger.database.Database;
+import io.crashpoint.ledger.database.RestoreDetector;
 import io.crashpoint.ledger.database.Row;
 import io.crashpoint.ledger.database.Transaction;
 import io.crashpoint.ledger.message.Team;
@@ -23,9 +24,20 @@ public final class TeamTable {
       String name, @Nullable Integer sharePercent, @Nullable Integer maxPriority) {}
 
   private final Database database;
+  private final RestoreDetector restoreDetector;
 
-  TeamTable(Database database) {
+  TeamTable(Database database, RestoreDetector restoreDetector) {
     this.database = database;
+    this.restoreDetector = restoreDetector;
+  }
+
+  /** Revokes the tokens that a restore of the database may have revived. */
+  void revokeRevivedTokens() {
+    database.runLockedTransaction(
+        transaction -> {
+          restoreDetector.synchronizeTokens(transaction);
+          return true;
+        });
   }
 
   /** A token has 256 random bits, so it needs neither a salt nor a slow hash. */
@@ -51,6 +63,7 @@ public final class TeamTable {
               team.name(),
               request.readOnly(),
               transaction.getTimeMillis());
+          restoreDetector.synchronizeTokens(transaction);
           return findToken(transaction, request.hash()).orElseThrow();
         });
   }
@@ -77,21 +90,18 @@ public final class TeamTable {
   public void revokeToken(String id) {
     int changedCount =
         database.runLockedTransaction(
-            transaction ->
-                transaction.executeUpdate(
-                    "UPDATE token SET revoked = TRUE WHERE substr(hash, 1, %s) = ?"
-                        .formatted(TeamToken.ID_LENGTH),
-                    Transaction.sanitizeText(id)));
+            transaction -> {
+              int rowCount =
+                  transaction.executeUpdate(
+                      "UPDATE token SET revoked = TRUE WHERE substr(hash, 1, %s) = ?"
+                          .formatted(TeamToken.ID_LENGTH),
+                      Transaction.sanitizeText(id));
+              restoreDetector.synchronizeTokens(transaction);
+              return rowCount;
+            });
     if (changedCount == 0) {
       throw new IllegalArgumentException("no token has the id " + id);
     }
-  }
-
-  /** Returns the number of tokens that were valid. */
-  int revokeAllTokens() {
-    return database.runLockedTransaction(
-        transaction ->
-            transaction.executeUpdate("UPDATE token SET revoked = TRUE WHERE NOT revoked"));
   }
 
   /** Returns the changed team. A new share also applies to its running campaigns. */

@@ -34,9 +34,9 @@ final class WorkerTable {
     int[] changedCounts =
         transaction.executeBatch(
             """
-        INSERT INTO worker VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE
+        INSERT INTO worker VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (id) DO UPDATE
         SET sequence = excluded.sequence, free_thread_count = excluded.free_thread_count, seen_at = excluded.seen_at,
-          stalled = excluded.stalled
+          stalled = excluded.stalled, result_campaign_id = coalesce(nullif(excluded.result_campaign_id, ''), worker.result_campaign_id)
         WHERE worker.sequence < excluded.sequence
         """,
             sessions.stream()
@@ -48,7 +48,8 @@ final class WorkerTable {
                           session.request.sequence(),
                           session.countFreeThreads(),
                           clockMillis,
-                          StalledTasks.isWorkerStalled(session.request)
+                          StalledTasks.isWorkerStalled(session.request),
+                          findResultCampaignId(session)
                         })
                 .toList());
     Map<String, WorkerSession> newest = new LinkedHashMap<>();
@@ -60,6 +61,15 @@ final class WorkerTable {
       }
     }
     return List.copyOf(newest.values());
+  }
+
+  /** Returns the campaign of a result in the request of {@code session}, or an empty string. */
+  private static String findResultCampaignId(WorkerSession session) {
+    return session.request.completions().stream()
+        .filter(completion -> completion.result() != null)
+        .map(completion -> Transaction.sanitizeText(completion.lease().campaignId()))
+        .findFirst()
+        .orElse("");
   }
 
   /**

@@ -121,4 +121,21 @@ final class CampaignStatusTest extends LedgerFixture {
     assertThat(listed.findingCounts()).isEqualTo(Map.of("data-loss", 500L));
     assertThat(getStatus(id).progress().findings()).isEqualTo(findings);
   }
+
+  /**
+   * {@code fleet prune} compares this time. The clock is behind at the submission, or ahead later.
+   */
+  @Test
+  void retainedTimeIgnoresStepsOfWallClock() {
+    advanceTime(2);
+    shiftClock(-8 * 86_400L);
+    String id = submitCampaign(listTasks(0));
+    advanceTime(2);
+    shiftClock(16 * 86_400L);
+    advanceTime(20);
+
+    assertThat(getStatus(id).retainedMillis()).isBetween(18_000L, 25_000L);
+    assertThat(ledger.campaigns().findSummary(id).orElseThrow().retainedMillis())
+        .isEqualTo(getStatus(id).retainedMillis());
+  }
 }

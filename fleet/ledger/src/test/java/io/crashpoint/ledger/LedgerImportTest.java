@@ -73,6 +73,23 @@ final class LedgerImportTest {
   }
 
   @Test
+  void refusesFileWithoutItsWriteAheadLog() throws Exception {
+    String url = Ledger.createSqliteUrl(sourceDirectory);
+    Ledger.openUrl(url).close();
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("PRAGMA journal_mode = WAL");
+    }
+    try (Database target = openTarget()) {
+      assertThatThrownBy(() -> importLedger(target))
+          .hasMessageContaining("ledger.db-wal does not exist");
+
+      Files.createFile(sourceDirectory.resolve("ledger.db-wal"));
+      importLedger(target);
+    }
+  }
+
+  @Test
   void refusesDamagedFileAndFileWithoutLedger() throws IOException {
     Path file = Files.createFile(sourceDirectory.resolve("ledger.db"));
     try (Database target = openTarget()) {

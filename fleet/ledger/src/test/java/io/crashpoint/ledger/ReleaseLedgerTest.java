@@ -35,6 +35,10 @@ final class ReleaseLedgerTest {
             ReleaseLedgerTest.class.getResourceAsStream("/ledger-version-" + version + ".db.gz"))) {
       Files.copy(input, directory.resolve("ledger.db"));
     }
+    if (version <= 2) {
+      // These releases always leave a write-ahead log. The resource has its commits applied.
+      Files.createFile(directory.resolve("ledger.db-wal"));
+    }
     return Ledger.createSqliteUrl(directory);
   }
 

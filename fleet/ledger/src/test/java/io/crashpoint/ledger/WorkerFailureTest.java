@@ -335,7 +335,7 @@ final class WorkerFailureTest extends LedgerFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "5, false", "40, true"})
+  @CsvSource({"2, false", "2, true", "5, false", "40, true", "40, false"})
   void blamesNoRunForFaultyWorkersWhileHealthyOneIsBusy(int faultyCount, boolean hasResult) {
     submitCampaign(listTasks(hasResult ? 3 : 2));
     Lease lease = worker.leaseTask();
@@ -363,15 +363,73 @@ final class WorkerFailureTest extends LedgerFixture {
     assertThat(getStatus(id).state()).isEqualTo(CampaignState.FINISHED);
   }
 
-  @Test
-  void boundsAttemptsOfRunThatEndsEveryExecutor() {
+  /** Lets each of {@code workers} deliver a result of a campaign that is then cancelled. */
+  private void completeOtherCampaign(List<TestWorker> workers) {
+    String id = submitCampaign(listTasks(workers.size()));
+    workers.forEach(TestWorker::leaseTask);
+    workers.forEach(busy -> busy.completeTasks(createResult(busy.leases.get(0), 0)));
+    ledger.campaigns().cancelCampaign(id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blamesNoRunForFaultyWorkersWhileHealthyOneIsIdle(boolean hasOtherResult) {
+    if (hasOtherResult) {
+      completeOtherCampaign(List.of(worker));
+    }
     submitCampaign(listTasks(1));
-    List<TestWorker> workers = Stream.generate(TestWorker::new).limit(30).toList();
+    worker.exchangeTasks(0);
+    failAllTasks(Stream.generate(TestWorker::new).limit(40).toList());
+
+    Lease deciding = worker.leaseTask();
+    assertThat(deciding.getKey().isMerge()).isFalse();
+    assertThat(deciding.failedSteps()).isEmpty();
+  }
+
+  /** The worker of the newest result is among the faulty ones, or there is no result. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void blamesNoRunForWorkersThatBecomeFaulty(boolean hasResult) {
+    List<TestWorker> faultyWorkers = Stream.generate(TestWorker::new).limit(20).toList();
+    completeOtherCampaign(faultyWorkers);
+    submitCampaign(listTasks(hasResult ? 3 : 2));
+    Lease lease = worker.leaseTask();
+    if (hasResult) {
+      TestWorker first = faultyWorkers.get(0);
+      Lease newest = first.leaseTask();
+      worker.completeTasks(createResult(lease, 0));
+      first.completeTasks(createResult(newest, 0));
+      // It holds the merge, so that the faulty workers get only the last task.
+      assertThat(other.leaseTask().getKey().isMerge()).isTrue();
+    }
+    failAllTasks(faultyWorkers);
+
+    Lease deciding = worker.leaseTask();
+    assertThat(deciding.getKey().isMerge()).isFalse();
+    assertThat(deciding.failedSteps()).isEmpty();
+  }
+
+  @Test
+  void endsAttemptsOfRunThatFailsOnEveryNewWorker() {
+    submitCampaign(listTasks(1));
+    List<TestWorker> workers = Stream.generate(TestWorker::new).limit(12).toList();
     workers.forEach(idle -> idle.exchangeTasks(0));
-    for (TestWorker failing : workers.subList(0, OpenTask.MAX_INCONCLUSIVE_ATTEMPT)) {
+    for (TestWorker failing : workers) {
       failing.completeTasks(Completion.createFailure(failing.leaseTask(), "exit", "run 1"));
     }
     assertThat(worker.leaseTask().failedSteps()).containsExactly(new FailedStep("run 1", "exit"));
+  }
+
+  @Test
+  void boundsAttemptsOfRunThatEndsEveryExecutor() {
+    List<TestWorker> workers = Stream.generate(TestWorker::new).limit(30).toList();
+    completeOtherCampaign(workers);
+    submitCampaign(listTasks(1));
+    for (TestWorker failing : workers.subList(0, OpenTask.MAX_INCONCLUSIVE_ATTEMPT)) {
+      failing.completeTasks(Completion.createFailure(failing.leaseTask(), "exit", "run 1"));
+    }
+    assertThat(workers.get(OpenTask.MAX_INCONCLUSIVE_ATTEMPT).leaseTask().failedSteps())
+        .containsExactly(new FailedStep("run 1", "exit"));
   }
 
   @Test

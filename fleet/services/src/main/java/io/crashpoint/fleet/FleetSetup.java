@@ -179,9 +179,9 @@ public final class FleetSetup {
       throw new IllegalArgumentException(
           "--from must be one existing file, one jdbc:postgresql: URL, or existing directories");
     } else if (SqliteFiles.isDatabase(path)) {
-      importDatabase(backups, "jdbc:sqlite:" + path.toUri());
+      backups.importDatabase("jdbc:sqlite:" + path.toUri());
     } else if (holdsUrl(path)) {
-      importDatabase(backups, CoordinatorSettings.readDatabaseUrl(path));
+      backups.importDatabase(CoordinatorSettings.readDatabaseUrl(path));
     } else {
       reportOmittedCampaigns(backups.restoreArchive(path));
     }
@@ -192,12 +192,6 @@ public final class FleetSetup {
       return new String(input.readNBytes(1 << 10), StandardCharsets.UTF_8)
           .matches("(?s)[\\s\uFEFF]*jdbc:.*");
     }
-  }
-
-  private static void importDatabase(LedgerBackups backups, String url)
-      throws IOException, InterruptedException {
-    SqliteFiles.warnOfMissingLog(url);
-    backups.importDatabase(url);
   }
 
   private static void reportOmittedCampaigns(Set<String> campaignIds) {

@@ -48,10 +48,10 @@ public final class SqliteFiles {
   }
 
   /**
-   * Warns if {@code url} names a SQLite file whose write-ahead log is absent. Nothing shows whether
-   * that log was applied and deleted, or left out of a copy.
+   * Throws {@link IllegalArgumentException} if {@code url} names a SQLite file whose write-ahead
+   * log is absent. Nothing shows whether that log was applied and deleted, or left out of a copy.
    */
-  public static void warnOfMissingLog(String url) throws IOException {
+  public static void checkWriteAheadLog(String url) throws IOException {
     Path file = findFile(url);
     if (file == null || !Files.isRegularFile(file)) {
       return;
@@ -61,10 +61,9 @@ public final class SqliteFiles {
     if (header.length() > WRITE_VERSION_OFFSET
         && header.charAt(WRITE_VERSION_OFFSET) == 2
         && !Files.exists(log)) {
-      System.err.println(
-          "warning: "
-              + log
-              + " does not exist. If the original directory has that file, it holds the newest campaigns: copy all of ledger.db* again");
+      throw new IllegalArgumentException(
+          log
+              + " does not exist, and may hold the newest campaigns: copy all of ledger.db* again. If the original directory has no such file either, create an empty one");
     }
   }
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stopCause why a campaign that has stopped has no outcome; otherwise empty
  * @param ageMillis the time since submission, on the database's clock
+ * @param retainedMillis the part of that time in which the ledger has committed. No wrong clock can
+ *     step it, so it decides whether the campaign may be deleted.
  * @param timeLimitMillis 0 for none
  * @param oldestTask null if no task that has started is open
  * @param findingCounts see {@link #countFindings}; complete also if {@code progress} omits its
@@ -27,6 +29,7 @@ public record CampaignStatus(
     String stopCause,
     long createdAtMillis,
     long ageMillis,
+    long retainedMillis,
     long timeLimitMillis,
     Activity activity,
     GrowthAges growthAges,

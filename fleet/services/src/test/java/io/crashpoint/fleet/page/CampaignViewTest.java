@@ -37,6 +37,7 @@ final class CampaignViewTest {
             "",
             0,
             800_000,
+            800_000,
             900_000,
             new CampaignStatus.Activity(
                 600_000,
