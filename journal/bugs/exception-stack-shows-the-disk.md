@@ -16,5 +16,5 @@ Those of `KeyHasher` also depend on the earlier keys of a table, which runs may 
 
 ## Fix
 
-It hides the packages of the checker that a target can call. The frames of `TargetClassLoader` and `ApiClassLoader` still show in a `ClassNotFoundException`. An exception of the disk starts with the placeholder for the JDK.
+It hides the packages of the checker that a target can call. An exception of the disk starts with the placeholder for the JDK.
 A message that carries such an exception is shorter, so its trace differs from that of an earlier build.

@@ -35,6 +35,7 @@ public final class PortableStackTraces {
   private static final Pattern CHECKER_PACKAGES =
       Pattern.compile(
           "io\\.crashpoint\\.(disk|rocksdb\\.(binding|engine)"
+              + "|sandbox(?=\\.(Api|Target)ClassLoader)"
               + "|sandbox\\.(concurrent|digest|files|loops|management|memory|names|ordering|random"
               + "|runtime|sockets|stores|tcp|threads|time)"
               + "|simulator\\.(application|client|cluster|deployment|fault|network|node|recording"

@@ -99,6 +99,14 @@ public final class StackLibrary {
     }
   }
 
+  public static void loadMissingClass(List<String> texts) {
+    try {
+      Class.forName("org.example.Missing");
+    } catch (ClassNotFoundException exception) {
+      texts.add(Arrays.toString(exception.getStackTrace()));
+    }
+  }
+
   public static void hashKey(List<String> texts) {
     Object key =
         new Object() {

@@ -27,6 +27,7 @@ class ThreadStackTest {
     "none, formatLogRecord",
     "none, inspectTopFrame",
     "none, readMissingFile",
+    "none, loadMissingClass",
     "simulated, hashKey",
     "none, walkStack",
     "simulated, visitFrames",
