@@ -1,8 +1,8 @@
 # A dependency's static initializer sees only the network interface `lo`
 
-- State: open
+- State: fixed
 - Found by: an independent model tester
-- Test: `SocketInterceptionTest.sharedInitializerSeesOnlyLoopbackInterfaceBecauseOfOpenBug`
+- Test: `SocketInterceptionTest.interfaceListInASharedInitializerIsAnEscape`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ All nodes share that initializer, so it runs outside any node. `InterfaceCalls.n
 
 ## Fix
 
-None yet. `InetAddress.getLocalHost` is an escape in such an initializer. The same rule for interfaces could break targets that use Netty, which lists them when it starts.
+One initializer cannot give each node its own address. So with simulated sockets, a list of the interfaces there is an escape, like `InetAddress.getLocalHost`, and so is a lookup that does not find `lo`.
+The message says to list the class in `isolatedClasses`, where it sees `eth0`. Netty's `NetUtil` only searches for the loopback interface, and is exempt.
+
+A constant address for `eth0` was rejected by argument: nodes that derive their ids from it would collide, and be blamed.

@@ -101,13 +101,22 @@ class SocketInterceptionTest {
     }
   }
 
-  /** The initializer should see {@code eth0} too, or be reported as an escape. */
   @Test
-  void sharedInitializerSeesOnlyLoopbackInterfaceBecauseOfOpenBug() {
-    assertThat(new FixtureNode(1).callMethod(target, "NodeHostLibrary.listInterfaceNames"))
-        .isEqualTo("eth0 lo");
-    assertThat(new FixtureNode(1).callMethod(target, "NodeHostLibrary.getSharedInterfaceNames"))
-        .isEqualTo("lo");
+  void interfaceListInASharedInitializerIsAnEscape(@TempDir Path home) throws Exception {
+    try (LoadedTarget ownTarget =
+        LoadedTarget.load(
+            FixtureBundle.createBundle(home, ThreadMode.SIMULATED, "sockets=simulated"))) {
+      assertThat(
+              new FixtureNode(1).callMethod(ownTarget, "NodeHostLibrary.getIsolatedInterfaceNames"))
+          .isEqualTo("eth0 lo");
+      assertThat(new FixtureNode(1).callMethod(ownTarget, "NodeHostLibrary.getSharedLoopbackName"))
+          .isEqualTo("lo");
+      assertThatThrownBy(
+              () ->
+                  new FixtureNode(1)
+                      .callMethod(ownTarget, "NodeHostLibrary.getSharedInterfaceNames"))
+          .hasMessageContainingAll("asks for the network interfaces", "isolatedClasses");
+    }
   }
 
   @Test
