@@ -3,12 +3,18 @@ package io.crashpoint.sandbox;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpServer;
+import io.crashpoint.sandbox.fixture.LeakingLibrary;
 import io.crashpoint.sandbox.runtime.TargetProperties;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,6 +57,71 @@ class JdkLeakTest {
   @Test
   void parsesExternalTypeThatTheTargetResolves() {
     assertThat(runProgram(1, "resolveExternalType")).isEqualTo("text");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "file:/part.xml, included",
+    "/part.xml, included",
+    "part.xml, included",
+    "file:/missing.xml, fallback"
+  })
+  void includesFileOfTheSimulatedDisk(String reference, String expected) {
+    assertThat(includeReference(reference)).isEqualTo(expected);
+  }
+
+  @Test
+  void readsExternalTypeFromTheSimulatedDisk() {
+    assertThat(
+            runProgram(1, "parseWithIncludes", "<!DOCTYPE a SYSTEM 'file:/part.dtd'><a>&name;</a>"))
+        .isEqualTo("declared");
+  }
+
+  @Test
+  void documentIncludesNothingFromTheRealDisk(@TempDir Path directory) throws Exception {
+    Path part = Files.writeString(directory.resolve("real.xml"), "<b>real</b>");
+    Path type = Files.writeString(directory.resolve("real.dtd"), "<!ENTITY name 'real'>");
+    String document = "<!DOCTYPE a SYSTEM '" + type.toUri() + "'><a>&name;</a>";
+
+    assertThat(includeReference(part.toUri().toString())).isEqualTo("fallback");
+    assertThatThrownBy(() -> runProgram(1, "parseWithIncludes", document))
+        .hasMessageContaining("an XML document refers to a file or host");
+    assertThat(LeakingLibrary.parseResource(part.toUri().toString())).isEqualTo("real");
+  }
+
+  @Test
+  void includeFromAHostIsAnEscapeOnlyInANode() throws Exception {
+    AtomicInteger requestCount = new AtomicInteger();
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          requestCount.incrementAndGet();
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write("<b>remote</b>".getBytes(StandardCharsets.UTF_8));
+          exchange.close();
+        });
+    server.start();
+    try {
+      String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/part.xml";
+
+      assertThatThrownBy(() -> includeReference(url))
+          .hasMessageContaining("an XML document refers to a file or host");
+      assertThat(requestCount).hasValue(0);
+      assertThat(LeakingLibrary.parseResource(url)).isEqualTo("remote");
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static Object includeReference(String reference) {
+    return runProgram(
+        1,
+        "parseWithIncludes",
+        "<a xmlns:x='http://www.w3.org/2001/XInclude'><x:include href='"
+            + reference
+            + "'><x:fallback>fallback</x:fallback></x:include></a>");
   }
 
   @Test

@@ -69,6 +69,7 @@ public final class XmlCalls {
     if (parser == null || !isJdkObject(parser)) {
       return;
     }
+    XmlReferenceHandler.installHandlers();
     if (parser instanceof DocumentBuilderFactory factory) {
       factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_DTD, INCLUDED_PROTOCOLS);
       factory.setAttribute(XMLConstants.ACCESS_EXTERNAL_SCHEMA, INCLUDED_PROTOCOLS);
@@ -134,6 +135,7 @@ public final class XmlCalls {
     if (receiver == null || !isJdkObject(receiver)) {
       return;
     }
+    XmlReferenceHandler.installHandlers();
     // An XPath takes its expression before the source.
     boolean startsWithId = arguments[0] instanceof String && !(receiver instanceof XPath);
     for (Object argument :

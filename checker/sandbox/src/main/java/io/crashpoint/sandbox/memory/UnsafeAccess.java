@@ -37,6 +37,24 @@ public final class UnsafeAccess {
     }
   }
 
+  /** Returns the static field {@code name} of the initialized class {@code owner}. */
+  public static Object getStaticField(Class<?> owner, String name) {
+    try {
+      Object unsafe = getUnsafe();
+      Class<?> unsafeClass = unsafe.getClass();
+      Field field = owner.getDeclaredField(name);
+      return unsafeClass
+          .getMethod("getObject", Object.class, long.class)
+          .invoke(
+              unsafe,
+              unsafeClass.getMethod("staticFieldBase", Field.class).invoke(unsafe, field),
+              unsafeClass.getMethod("staticFieldOffset", Field.class).invoke(unsafe, field));
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError(
+          "cannot read " + name + " of " + owner + " through sun.misc.Unsafe", exception);
+    }
+  }
+
   /**
    * Returns an instance of {@code type} on which no constructor has run, with {@code
    * valuesByField}.
