@@ -44,10 +44,10 @@ A library may await a slowed loop with its own timeout, and then fail. Unlike a 
 | Execute it again, and use that only as evidence | Chosen: `SlowLoopCheck` |
 
 The second execution equals the first until the first slow loop began, gives each loop a trial after 1 ms of suspension, and ends 5 s after the time of the failure. The failure stands unless it
-disappears and some loop ends by its own computation. A wait ends only at the start of a slice, which tells the two apart.
+disappears and some loop ends by its own computation. A wait ends only at the start of a slice, which tells the two apart, provided that the trial [is not preempted](bugs/preempted-wait-makes-failure-inconclusive.md).
 A shared budget let an endless loop take that of a finite one, so each loop's name now has its own.
 
-The run is then inconclusive, and no pass, because its trace ends in a failure. A failure more than 5 s after the last slow slice gets no second execution.
+The run is then inconclusive, and no pass, because its trace ends in a failure.
 
 ## What it costs
 

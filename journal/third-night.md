@@ -103,7 +103,7 @@ None was full-size. Each of the 33 seeds was replayed on one machine, and gave t
 | 3 | The seed replays as a pass | The report has no message for them. By `ViolationReview`, such a run had a probe whose violation the same crash in the whole cluster did not show. Each also reported `saved-entry-lost: configuration-replaces-command`, as 5,274 runs did. Why the probe and the cluster differ was not examined |
 
 That loop [spins until a heartbeat is due](bugs/repeated-waits-exhaust-the-loop-budget.md), and the failures include wrong checksums, missing files and gaps in the log, which findings of this night also show.
-So the 30 are probably real failures that any other timing hides. That was not verified.
+So the 30 are probably real failures that any other timing hides. That was not verified. The wait was misjudged because [it was preempted](bugs/preempted-wait-makes-failure-inconclusive.md).
 
 ## What stands in the way
 

@@ -46,7 +46,23 @@ class RunIndependenceTest {
   }
 
   @Test
-  void killedThreadsAndSharedInitializersAreNotObserved() throws Exception {
+  void unrelatedPropertyAddsNoPreemptionPoint() throws Throwable {
+    try (LoadedTarget target = loadTarget()) {
+      assertThat(createObservedNode().callMethod(target, "GlobalStateLibrary.visitProperties"))
+          .isEqualTo(0);
+      List<Object> expectedPoints = List.copyOf(observations);
+      observations.clear();
+      FixtureBundle.callMethod(target, "GlobalStateLibrary.setUnrelatedProperty");
+
+      assertThat(createObservedNode().callMethod(target, "GlobalStateLibrary.visitProperties"))
+          .isEqualTo(1);
+      assertThat(observations).isNotEmpty().isEqualTo(expectedPoints);
+    } finally {
+      System.clearProperty("unrelated.option");
+    }
+  }
+
+  private FixtureNode createObservedNode() {
     FixtureNode node = new FixtureNode(1);
     node.getScheduler()
         .setPreemptionPolicy(
@@ -67,6 +83,12 @@ class RunIndependenceTest {
                 return NO_SWITCH;
               }
             });
+    return node;
+  }
+
+  @Test
+  void killedThreadsAndSharedInitializersAreNotObserved() throws Exception {
+    FixtureNode node = createObservedNode();
 
     try (LoadedTarget target = loadTarget()) {
       CoverageRecorder.getCurrent()

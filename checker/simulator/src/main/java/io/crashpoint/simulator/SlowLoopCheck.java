@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * slow loop proves to be a finite computation. A busy wait is none.
  */
 final class SlowLoopCheck implements FaultPolicy {
+  /** How much later than in the first execution the failure may recur. */
+  private static final long RECURRENCE_TIMEOUT_MICROS = 5_000_000;
+
   private final RunContext context;
   private final FaultPolicy faultPolicy;
   private final List<Fault> faults;
@@ -51,7 +54,7 @@ final class SlowLoopCheck implements FaultPolicy {
   RunOutcome reviewOutcome(RunOutcome outcome, Function<RunContext, RunOutcome> executor) {
     Violation violation = outcome.violation();
     long failureMicros = context.queue().getNowMicros();
-    OptionalLong startMicros = getSlowLoops().findSlowPeriodStart(failureMicros);
+    OptionalLong startMicros = getSlowLoops().findSlowPeriodStart();
     if (violation == null || !isStopOrException(violation) || startMicros.isEmpty()) {
       return outcome;
     }
@@ -62,9 +65,7 @@ final class SlowLoopCheck implements FaultPolicy {
       SlowLoops loops = getSlowLoops();
       loops.scheduleFailureTrials(
           startMicros.getAsLong(), context.getSetting(EnvironmentSettings.LOOP_BUDGET));
-      second
-          .queue()
-          .scheduleAt(failureMicros + SlowLoops.AFTEREFFECT_MICROS, second.queue()::haltRun);
+      second.queue().scheduleAt(failureMicros + RECURRENCE_TIMEOUT_MICROS, second.queue()::haltRun);
       RunOutcome repeated = executor.apply(second);
       String finiteWork = loops.describeFiniteWork();
       boolean recurs =

@@ -21,9 +21,6 @@ public final class SlowLoops {
 
   private static final long EARLY_TRIAL_MICROS = 1_000;
 
-  /** The longest time between a slow loop and a failure that it can explain. */
-  public static final long AFTEREFFECT_MICROS = 5_000_000;
-
   private static final String HANDOFFS = "threads that kept waking each other";
 
   /** Each loop has its own budget, so that an endless one cannot take that of a finite one. */
@@ -34,8 +31,7 @@ public final class SlowLoops {
 
   private long budget;
   private long slowSliceCount;
-  private long periodStartMicros;
-  private long periodEndMicros = Long.MIN_VALUE;
+  private long firstStartMicros;
   private long failureTrialStartMicros = Long.MAX_VALUE;
   private boolean confirmingStall;
   private boolean confirmingFailure;
@@ -46,11 +42,9 @@ public final class SlowLoops {
 
   /** Counts a suspension of a loop whose {@code suspendedMicros} far exceed a processor's time. */
   public void countSlowSlice(long nowMicros, long suspendedMicros) {
-    slowSliceCount++;
-    if (nowMicros >= periodEndMicros) {
-      periodStartMicros = nowMicros - suspendedMicros;
+    if (slowSliceCount++ == 0) {
+      firstStartMicros = nowMicros - suspendedMicros;
     }
-    periodEndMicros = nowMicros + MAX_DELAY_MICROS + AFTEREFFECT_MICROS;
     confirmingFailure = nowMicros >= failureTrialStartMicros;
   }
 
@@ -67,11 +61,9 @@ public final class SlowLoops {
     return slowSliceCount;
   }
 
-  /**
-   * Returns since when loops have been slow, if that can explain a failure at {@code nowMicros}.
-   */
-  public OptionalLong findSlowPeriodStart(long nowMicros) {
-    return nowMicros < periodEndMicros ? OptionalLong.of(periodStartMicros) : OptionalLong.empty();
+  /** Returns when the run's first slow loop began. It can explain any later failure. */
+  public OptionalLong findSlowPeriodStart() {
+    return slowSliceCount > 0 ? OptionalLong.of(firstStartMicros) : OptionalLong.empty();
   }
 
   /**

@@ -30,6 +30,12 @@ public final class JdkGlobals {
   /** In a shared static initializer, the state of the code that has triggered it. */
   @Nullable JdkGlobals callerGlobals;
 
+  /**
+   * Whether the running thread has iterated over the properties since its last event or suspension.
+   * It then has no preemption points, whose number would depend on unrelated {@code -D} options.
+   */
+  public boolean hasListedProperties;
+
   /** The name of the only thread of a target without threads. */
   String threadName = "main";
 

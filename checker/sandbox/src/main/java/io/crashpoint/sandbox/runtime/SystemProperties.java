@@ -1,11 +1,14 @@
 package io.crashpoint.sandbox.runtime;
 
+import java.util.Collection;
+import java.util.Enumeration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +68,42 @@ public final class SystemProperties {
       return value == null && !listedNames.contains(name) && !assignedNames.contains(name)
           ? targetProperties.getProperty(name)
           : value;
+    }
+
+    /** The JDK's lists of names and its copies of a map call this too. */
+    @Override
+    public Set<Map.Entry<Object, Object>> entrySet() {
+      return noteListing(super.entrySet());
+    }
+
+    @Override
+    public Set<Object> keySet() {
+      return noteListing(super.keySet());
+    }
+
+    @Override
+    public Collection<Object> values() {
+      return noteListing(super.values());
+    }
+
+    @Override
+    public synchronized Enumeration<Object> keys() {
+      return noteListing(super.keys());
+    }
+
+    @Override
+    public synchronized Enumeration<Object> elements() {
+      return noteListing(super.elements());
+    }
+
+    @Override
+    public synchronized void forEach(BiConsumer<? super Object, ? super Object> action) {
+      super.forEach(noteListing(action));
+    }
+
+    private static <T> T noteListing(T value) {
+      JdkGlobals.getCurrent().hasListedProperties = true;
+      return value;
     }
   }
 

@@ -15,9 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The system properties of one loaded target, which are the defaults of its nodes. A node lists the
- * same names in every JVM, because a loop over them passes preemption points: those that every JDK
- * has, the library's {@code -D} options, and those that the target has set. The others can still be
- * looked up.
+ * same names in every JVM: those that every JDK has, the library's {@code -D} options, and those
+ * that the target has set. The others can still be looked up.
  *
  * <p>A change also reaches the JVM's properties, for the JDK and for unmodified classes. No other
  * target sees it there.

@@ -123,7 +123,7 @@ final class LoopMeter {
     boolean isWaiting =
         hasPolled
             && (suspendedMicros > LASTING_WAIT_MICROS || getDoubtfulLimit() == 0)
-            && (trial == null || trial.getStatus() != LoopTrial.Status.RUNNING);
+            && !isTrialRunning();
     return sliceCost > (isWaiting ? COST_PER_WAITING_SLICE : COST_PER_SLICE)
         && !mayContinue()
         && !mayBeHandlingInput();
@@ -183,6 +183,10 @@ final class LoopMeter {
 
   private static SlowLoops getSlowLoops() {
     return Sandbox.getCurrent().getRunState().getSlowLoops();
+  }
+
+  boolean isTrialRunning() {
+    return trial != null && trial.getStatus() == LoopTrial.Status.RUNNING;
   }
 
   @Nullable LoopTrial getTrial() {

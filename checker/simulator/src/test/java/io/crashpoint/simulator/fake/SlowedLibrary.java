@@ -1,0 +1,46 @@
+package io.crashpoint.simulator.fake;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/** Programs that fail only if the simulation slows down one of their loops. */
+public final class SlowedLibrary {
+  private SlowedLibrary() {}
+
+  /** Stands for a race that any change of timing hides. Its busy wait has preemption points. */
+  public static void failIfWaitIsSlow() {
+    long deadlineNanos = System.nanoTime() + 300_000_000L;
+    AtomicLong pollCount = new AtomicLong();
+    while (System.nanoTime() < deadlineNanos) {
+      pollCount.incrementAndGet();
+    }
+    if (pollCount.get() < 100_000) {
+      throw new IllegalStateException("the state is invalid after " + pollCount + " polls");
+    }
+  }
+
+  /** Fails 20 s after the end of a loop that it has awaited with a timeout. */
+  public static void reportTimeoutLate() throws InterruptedException {
+    Thread scan = new Thread(() -> countDownInCallee(2_000_000));
+    scan.start();
+    scan.join(200);
+    if (scan.isAlive()) {
+      scan.join();
+      Thread.sleep(20_000);
+      throw new IllegalStateException("the scan timed out");
+    }
+  }
+
+  /** Fails at the same time, whatever the speed of its loop. */
+  public static void failLongAfterLoop() throws InterruptedException {
+    new Thread(() -> countDownInCallee(2_000_000)).start();
+    Thread.sleep(20_000);
+    throw new IllegalStateException("the state is invalid");
+  }
+
+  private static void countDownInCallee(int count) {
+    AtomicLong remainingCount = new AtomicLong(count);
+    BooleanSupplier cursor = () -> remainingCount.decrementAndGet() > 0;
+    while (cursor.getAsBoolean()) {}
+  }
+}
