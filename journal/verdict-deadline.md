@@ -19,8 +19,8 @@ That alone would put errors into every large night, since some legal runs take m
 So an open-ended search starts no run in the last fifth of its limit beyond ten minutes, and at most in the last five minutes. That costs a night of six hours 1.4%,
 and gives its last runs six minutes. The canary and the repetitions use that time.
 
-A short campaign has the opposite need. Its JVM is cold, and a correct library [once failed](bugs/slow-correct-run-outlasts-time-limit.md) a limit of 150 s.
-So a limit below four minutes counts as four.
+A short campaign has no reserve, so a legal run of minutes [can be an error](bugs/slow-correct-run-outlasts-time-limit.md) there.
+Counting a short limit as four minutes avoided that, but [broke the deadline](bugs/short-time-limit-has-no-deadline.md).
 
 ## One policy
 
@@ -38,6 +38,7 @@ It also tells the fleet that a probe or a replay advances, which only their star
 | A first shrinking, or a confirmation | An error names the violation's seed. Reporting an unconfirmed finding would break the promise that each one replays |
 | A repetition | The check is inconclusive. Each task repeats one run, so that all threads share them |
 | A rerun | A failed check, and the finding stays in the baseline. Reruns start at half of an open-ended limit, so that they seldom reach it |
+| An included file, or the canary | The check is inconclusive. They start with the reruns |
 | A comparison, or a search of the old build | The finding is undecided |
 
 ## Result
@@ -47,6 +48,5 @@ and after 315 s on a fleet of one worker, including the start. The other 2,548 a
 
 ## What is not bounded
 
-- Included files and the canary. They are work that the user asked for, and have the reserve and the time after it.
 - The repetition of a lost worker's runs, each of which gets a minute. A machine's failure may cost time, but no result.
-- A task that starts over 100 s after the limit, because too few threads had too many findings. Ending it could no longer keep the deadline.
+- A fleet's task that starts over 100 s after the limit. It may have waited for a lost worker.

@@ -17,5 +17,4 @@ computation, and a campaign waits only about a minute after its time limit.
 ## Fix
 
 That timeout restarts while the run, its probes or its replays advance, locally and on a fleet. A first version omitted the replays, so that a slow
-attribution turned its violation into an error. Such a run may go on until [the deadline](../verdict-deadline.md), which is at least five minutes
-after the campaign's start. The original case was not repeated.
+attribution turned its violation into an error. Such a run may go on until [the deadline](../verdict-deadline.md). The original case was not repeated.

@@ -14,5 +14,5 @@ After the limit, a run is given up only if it makes no storage call for a minute
 
 ## Fix
 
-The number of clients is now bounded, which ends that case. Any run is [given up as an `error`](../verdict-deadline.md) a minute after the limit,
-but not in a campaign's first five minutes. Dropping the run could hide a livelock.
+The number of clients is now bounded, which ends that case. Any run is [given up as an `error`](../verdict-deadline.md) a minute after the limit.
+Dropping the run could hide a livelock.

@@ -258,8 +258,13 @@ class GateIT {
     try (Build unchanged = Build.loadBuild(old);
         Build changed =
             Build.loadBuild(old.withLibraryJars(List.of(Launcher.buildMutant(NEW_BUG))))) {
-      assertThat(CorpusFile.addGateCorpus(config, null, unchanged, old).corpus()).isEmpty();
-      assertThat(CorpusFile.addGateCorpus(config, null, changed, old).corpus()).hasSize(10);
+      assertThat(
+              CorpusFile.addGateCorpus(config, null, unchanged, old, Duration.ofDays(1)).corpus())
+          .isEmpty();
+      assertThat(CorpusFile.addGateCorpus(config, null, changed, old, Duration.ofDays(1)).corpus())
+          .hasSize(10);
+      assertThat(CorpusFile.addGateCorpus(config, null, changed, old, Duration.ZERO).corpus())
+          .isEmpty();
     }
   }
 

@@ -50,11 +50,16 @@ class VerdictDeadlineIT {
 
   private static CampaignInputs readInputs(Build build, CampaignConfig config, Duration timeLimit)
       throws IOException {
+    return readInputs(build, config, timeLimit, /* failFast= */ false);
+  }
+
+  private static CampaignInputs readInputs(
+      Build build, CampaignConfig config, Duration timeLimit, boolean failFast) throws IOException {
     ReplayCommands commands = new ReplayCommands("crashpoint", null, List.of());
     return InputReader.readInputs(
         build,
         new CampaignRequest(
-            config, commands, null, null, Path.of("fleet/findings"), 1, timeLimit, false));
+            config, commands, null, null, Path.of("fleet/findings"), 1, timeLimit, failFast));
   }
 
   private FleetCampaign.Result runCampaign(String config, Path... libraries) throws Exception {
@@ -148,6 +153,43 @@ class VerdictDeadlineIT {
       assertThat(state.startLaterStages(inputs)).isEmpty();
       assertThat(state.getMainSearch().isFinished()).isFalse();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void includedFilesAndTheCanaryStartAtHalfOfTheLimit(boolean failFast) throws Exception {
+    Path included = Files.writeString(directory.resolve("included.yaml"), "runs: 1");
+    try (Build build = loadBuild()) {
+      String config =
+          "include: %s\nrequire: {canary: %s}"
+              .formatted(included, build.bundle().libraryJars().get(0));
+      CampaignInputs inputs =
+          readInputs(build, ConfigReader.parse("test", config).withOpenEnd(), LIMIT, failFast);
+      CampaignState state = new CampaignState();
+      state.startCampaign(inputs);
+
+      assertThat(state.advanceClock(inputs, LIMIT.toNanos() / 2))
+          .map(numbered -> numbered.task().getClass().getSimpleName())
+          .containsExactly("CheckCanary", "Search");
+    }
+  }
+
+  @Test
+  void anIncludedFileAndACanaryThatOutlastTheDeadlineAreNoPass() throws Exception {
+    Path included =
+        Files.writeString(directory.resolve("included.yaml"), "runs: 20\nsteps: [{write: 1}]");
+    Path canary = Launcher.buildMutant("ack-before-log-sync");
+    host.clock = () -> LIMIT.plusSeconds(50);
+
+    FleetCampaign.Result result =
+        runCampaign(
+            "%s\ninclude: %s\nrequire: {repeated_runs: 0, canary: %s}"
+                .formatted(BaselineChainIT.LOG_CRASH, included, canary));
+
+    assertThat(result.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(result.terminalReport())
+        .contains("was not caught within --time-limit")
+        .containsPattern("included.yaml.* 0 of 20");
   }
 
   @Test

@@ -40,8 +40,7 @@ import org.jspecify.annotations.Nullable;
  * @param baseline null without a baseline directory and saved findings
  * @param gate null unless the findings are compared with an old build
  * @param exemptGoals those that the target's declarations rule out
- * @param timeLimitNanos bounds the search, the reruns and the comparisons, unless it is {@link
- *     #NO_TIME_LIMIT}
+ * @param timeLimitNanos bounds every task, unless it is {@link #NO_TIME_LIMIT}
  * @param startTimeMillis decides which mutes have expired
  */
 public record CampaignInputs(
@@ -66,6 +65,14 @@ public record CampaignInputs(
 
   /** A gate's search of the old build takes up to three times as long as that of the new one. */
   private static final int GATE_SEARCH_DIVISOR = 5;
+
+  /** The samples of changed code leave at least half of a gate's search to its runs. */
+  private static final int SAMPLE_DIVISOR = 2 * GATE_SEARCH_DIVISOR;
+
+  /** Returns how long the samples of changed code may take, which precede the search. */
+  public Duration getSampleTimeout() {
+    return Duration.ofNanos(timeLimitNanos / SAMPLE_DIVISOR);
+  }
 
   /**
    * Returns the time after which the campaign's own search starts no run. A long one reserves the

@@ -177,13 +177,18 @@ public final class InputReader {
     Gate gate = inputs.gate();
     if (gate != null) {
       return inputs.withConfig(
-          CorpusFile.addGateCorpus(config, baselineDirectory, build, gate.oldBundle()));
+          CorpusFile.addGateCorpus(
+              config, baselineDirectory, build, gate.oldBundle(), inputs.getSampleTimeout()));
     }
     return baselineDirectory == null
         ? inputs
         : inputs.withConfig(
             CorpusFile.addCorpus(
-                config, baselineDirectory, build.bundle(), build.createFactory(config)));
+                config,
+                baselineDirectory,
+                build.bundle(),
+                build.createFactory(config),
+                inputs.getSampleTimeout()));
   }
 
   /** Refuses a file for another target, or with library settings that the target rejects. */

@@ -43,6 +43,11 @@ public interface TaskContext {
     return false;
   }
 
+  /** Returns whether a worker's failure can delay a task. It cannot if one process runs all. */
+  default boolean canLoseWorkers() {
+    return true;
+  }
+
   /**
    * Returns whether the host will drop the result, as after another attempt has finished. The task
    * should then end at once, since the host otherwise ends its JVM.

@@ -11,11 +11,13 @@ import io.crashpoint.simulator.RunOutcome;
 import io.crashpoint.simulator.Simulation;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.simulator.recording.RunStatistics;
+import io.crashpoint.simulator.run.RunProgress;
 import io.crashpoint.triage.finding.CodeLocation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +27,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +39,7 @@ import java.util.stream.Stream;
  * most are then repeated with other timings.
  *
  * <p>The copy has a class loader of its own and its runs are sequential, so the choice depends only
- * on the campaign's inputs, even if the library has static caches.
+ * on the campaign's inputs, even if the library has static caches, unless a time limit ends them.
  */
 public final class ChangedCode {
   public static final String FILE_NAME = "lines.txt";
@@ -80,14 +84,18 @@ public final class ChangedCode {
    * lines most.
    *
    * @param maxWork no further schedule runs after this much {@link RunStatistics#getWork work}
+   * @param timeout ends the samples, and discards the one in progress
    */
   static List<Schedule> chooseVariants(
       TargetBundle bundle,
       Set<Long> knownHashes,
       ScenarioFactory factory,
       List<Schedule> schedules,
-      long maxWork)
+      long maxWork,
+      Duration timeout)
       throws IOException {
+    long startNanos = System.nanoTime();
+    BooleanSupplier overdue = () -> System.nanoTime() - startNanos > timeout.toNanos();
     if (schedules.isEmpty() || knownHashes.isEmpty()) {
       return List.of();
     }
@@ -106,7 +114,7 @@ public final class ChangedCode {
                   jars,
                   bundle.dependencyJars(),
                   bundle.earlierJars()))) {
-        return listVariants(runSamples(target, factory, schedules, maxWork));
+        return listVariants(runSamples(target, factory, schedules, maxWork, overdue));
       }
     } finally {
       Files.delete(jar);
@@ -128,17 +136,29 @@ public final class ChangedCode {
   }
 
   private static List<Sample> runSamples(
-      LoadedTarget target, ScenarioFactory factory, List<Schedule> schedules, long maxWork) {
+      LoadedTarget target,
+      ScenarioFactory factory,
+      List<Schedule> schedules,
+      long maxWork,
+      BooleanSupplier overdue) {
     List<Sample> samples = new ArrayList<>();
+    Runnable endIfOverdue =
+        () -> {
+          if (overdue.getAsBoolean()) {
+            throw new CancellationException("the samples of changed code outlasted their timeout");
+          }
+        };
     for (Schedule schedule : schedules) {
-      if (samples.stream().mapToLong(Sample::work).sum() > maxWork) {
+      if (samples.stream().mapToLong(Sample::work).sum() > maxWork || overdue.getAsBoolean()) {
         break;
       }
-      try {
+      try (RunProgress unused = new RunProgress(endIfOverdue)) {
         samples.add(
             WatchedTask.callWatched(
                 "the run of seed " + factory.formatSeed(schedule),
                 () -> runSample(target, factory, schedule)));
+      } catch (CancellationException timeout) {
+        break;
       } catch (RuntimeException | Error failure) {
         // The campaign repeats this run, and reports its error. Further samples may each block.
         samples.add(new Sample(schedule, Map.of(), 0, 0, /* failed= */ true));

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -43,7 +44,7 @@ public final class CorpusFile {
 
   private static final long GATE_VARIANT_DIVISOR = 4;
 
-  /** A gate's samples precede its time limit. This much work takes about 20 seconds. */
+  /** A gate's samples end after this much work, which takes about 20 seconds. */
   private static final long MAX_GATE_SAMPLE_WORK = 30_000_000;
 
   private CorpusFile() {}
@@ -59,7 +60,11 @@ public final class CorpusFile {
    * corpus again, so it needs no such file, and skips the seeds of another release or profile.
    */
   public static CampaignConfig addCorpus(
-      CampaignConfig config, Path baselineDirectory, TargetBundle bundle, ScenarioFactory factory)
+      CampaignConfig config,
+      Path baselineDirectory,
+      TargetBundle bundle,
+      ScenarioFactory factory,
+      Duration sampleTimeout)
       throws IOException {
     if (config.getStrategy() != Strategy.RECOVERED_STATE) {
       return config;
@@ -69,7 +74,12 @@ public final class CorpusFile {
         selectSamples(parseSeeds(seeds), getRequiredRunCount(config) / RUNS_PER_SAMPLE);
     Stream<String> variants =
         ChangedCode.chooseVariants(
-                bundle, ChangedCode.readHashes(baselineDirectory), factory, samples, Long.MAX_VALUE)
+                bundle,
+                ChangedCode.readHashes(baselineDirectory),
+                factory,
+                samples,
+                Long.MAX_VALUE,
+                sampleTimeout)
             .stream()
             .map(factory::formatSeed);
     return setCorpus(config, seeds.stream(), variants);
@@ -80,7 +90,11 @@ public final class CorpusFile {
    * oldBundle} lacks, and then the seeds in {@code baselineDirectory}, unless that is null.
    */
   public static CampaignConfig addGateCorpus(
-      CampaignConfig config, @Nullable Path baselineDirectory, Build build, TargetBundle oldBundle)
+      CampaignConfig config,
+      @Nullable Path baselineDirectory,
+      Build build,
+      TargetBundle oldBundle,
+      Duration sampleTimeout)
       throws IOException {
     if (config.getStrategy() != Strategy.RECOVERED_STATE) {
       return config;
@@ -101,7 +115,8 @@ public final class CorpusFile {
                 LibraryLines.hashLines(oldBundle.libraryJars()),
                 factory,
                 samples,
-                MAX_GATE_SAMPLE_WORK)
+                MAX_GATE_SAMPLE_WORK,
+                sampleTimeout)
             .stream()
             .limit(variantCount)
             .map(factory::formatSeed);

@@ -43,6 +43,9 @@ final class CanarySearch {
         return takeTask();
       }
       check = createCheck(inputs, name, searched.summary());
+    } else if (output instanceof TaskOutput.Overdue) {
+      check =
+          Check.createRequirement("canary", false, name + " was not caught within --time-limit");
     } else {
       check =
           new Check(

@@ -100,6 +100,9 @@ public final class StateReports {
     List<EarlierFinding> earlierFindings =
         addObservations(build, inputs, state, collectReruns(inputs, state, checks));
     for (int index = 1; index < state.listSearches().size(); index++) {
+      if (state.hasFailedFast() && !state.listSearches().get(index).isFinished()) {
+        continue;
+      }
       String name = List.copyOf(inputs.includes().keySet()).get(index - 1);
       for (Check check :
           TotalsChecks.listChecks(

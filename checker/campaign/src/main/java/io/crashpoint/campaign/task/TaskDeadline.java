@@ -9,21 +9,13 @@ import java.time.Duration;
  * read it. See journal/verdict-deadline.md.
  */
 final class TaskDeadline {
-  /** An earlier limit counts as this one, since the first runs of a JVM may take a minute each. */
-  private static final Duration MIN_TIME_LIMIT = Duration.ofMinutes(4);
-
   private static final Duration RUN_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SHRINK_TIMEOUT = Duration.ofSeconds(45);
-
-  /** Replaces {@link #SHRINK_TIMEOUT} after a short limit, and counts from that limit itself. */
-  private static final Duration MAX_SHRINK_TIMEOUT = Duration.ofSeconds(75);
-
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(90);
   private static final Duration MIN_REPLAY_DURATION = Duration.ofSeconds(20);
 
   private final TaskContext context;
   private final Duration timeLimit;
-  private final Duration raisedTimeLimit;
   private final Duration taskStartTime;
   private volatile Duration runStartTime;
 
@@ -31,7 +23,6 @@ final class TaskDeadline {
   TaskDeadline(long timeLimitNanos, TaskContext context) {
     this.context = context;
     timeLimit = Duration.ofNanos(timeLimitNanos);
-    raisedTimeLimit = selectLater(timeLimit, MIN_TIME_LIMIT);
     taskStartTime = context.getCampaignTime();
     runStartTime = taskStartTime;
   }
@@ -42,31 +33,41 @@ final class TaskDeadline {
 
   /** A run that starts after the limit repeats one of a lost worker, and has its own timeout. */
   boolean isRunOverdue() {
-    return isPast(selectLater(raisedTimeLimit, runStartTime).plus(RUN_TIMEOUT));
+    return isPast(selectLater(timeLimit, runStartTime).plus(RUN_TIMEOUT));
   }
 
   boolean hasLimitPassed() {
     return isPast(timeLimit);
   }
 
-  /** The findings of a rerun must still be shrunk, so it ends with the runs of the search. */
+  /** Returns whether the search of an included file or of the canary starts no further run. */
+  boolean isExtraSearchOverdue() {
+    return !context.isRepeatedAttempt() && isShrinkingOverdue();
+  }
+
+  /**
+   * The findings of a rerun must still be shrunk, so it ends with the runs of the search. So do the
+   * runs of included files and of the canary.
+   */
   boolean isRerunOverdue() {
-    return !context.isRepeatedAttempt() && isPast(raisedTimeLimit.plus(RUN_TIMEOUT));
+    return !context.isRepeatedAttempt() && isPast(timeLimit.plus(RUN_TIMEOUT));
   }
 
   /** Returns whether a finding should be reported as far as it has been shrunk. */
   boolean isShrinkingOverdue() {
-    return isPast(raisedTimeLimit.plus(SHRINK_TIMEOUT))
-        || isPast(timeLimit.plus(MAX_SHRINK_TIMEOUT));
+    return isPast(timeLimit.plus(SHRINK_TIMEOUT));
   }
 
   /**
-   * Returns whether the task should give up even the replays that its result needs. A task that
-   * starts too late to keep the deadline has waited for a thread or an included file, and may
-   * finish. So may a repeated attempt, since a worker's failure must not change the verdict.
+   * Returns whether the task should give up even the replays that its result needs. A worker's
+   * failure must not change the verdict, so on a fleet a repeated attempt may finish. So may a task
+   * that starts too late to keep the deadline, since it may have waited for such an attempt.
    */
   boolean isReplayOverdue() {
-    Duration endTime = raisedTimeLimit.plus(REPLAY_TIMEOUT);
+    Duration endTime = timeLimit.plus(REPLAY_TIMEOUT);
+    if (!context.canLoseWorkers()) {
+      return isPast(endTime);
+    }
     return isAbandoned()
         || (!context.isRepeatedAttempt()
             && taskStartTime.compareTo(endTime.plus(MIN_REPLAY_DURATION.dividedBy(2))) < 0

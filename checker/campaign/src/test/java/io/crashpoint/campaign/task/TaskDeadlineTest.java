@@ -15,6 +15,12 @@ class TaskDeadlineTest {
     long seconds;
     boolean repeated;
     boolean abandoned;
+    boolean local;
+
+    @Override
+    public boolean canLoseWorkers() {
+      return !local;
+    }
 
     @Override
     public boolean isAbandoned() {
@@ -56,25 +62,34 @@ class TaskDeadlineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0, 1061", "1000, 1050, 1111", "10, 0, 301", "-1, 0, -1"})
+  @CsvSource({"1000, 0, 1061", "1000, 1050, 1111", "10, 0, 71", "-1, 0, -1"})
   void aRunGetsAMinuteAfterTheLimit(long limitSeconds, long startSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, startSeconds, TaskDeadline::isRunOverdue))
         .isEqualTo(expectedSeconds);
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 1046", "10, 86", "-1, -1"})
+  @CsvSource({"1000, 1046", "10, 56", "-1, -1"})
   void shrinkingEndsBeforeTheReplays(long limitSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, 0, TaskDeadline::isShrinkingOverdue))
         .isEqualTo(expectedSeconds);
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0, 1091", "1000, 1095, 1116", "1000, 1100, -1", "10, 0, 331", "-1, 0, -1"})
+  @CsvSource({"1000, 0, 1091", "1000, 1095, 1116", "1000, 1100, -1", "10, 0, 101", "-1, 0, -1"})
   void replaysEndOnlyIfThatKeepsTheDeadline(
       long limitSeconds, long startSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, startSeconds, TaskDeadline::isReplayOverdue))
         .isEqualTo(expectedSeconds);
+  }
+
+  @Test
+  void localTaskThatStartsAfterTheDeadlineIsOverdue() {
+    ManualClock clock = new ManualClock();
+    clock.local = true;
+    clock.seconds = 1_200;
+    assertThat(new TaskDeadline(Duration.ofSeconds(1_000).toNanos(), clock).isReplayOverdue())
+        .isTrue();
   }
 
   @Test
