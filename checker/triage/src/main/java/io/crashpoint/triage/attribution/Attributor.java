@@ -209,8 +209,8 @@ public final class Attributor {
         return explainWindow(lastIndex);
       }
       NodeAction ioError = history.getIoError();
-      if (ioError != null) {
-        NodeAction causalError = errorTrials.findRecoveryError(ioError);
+      NodeAction causalError = ioError == null ? null : errorTrials.findRecoveryError(ioError);
+      if (causalError != null) {
         masks.add(Mask.createSkippedFileFaults(causalError.getAddress()));
         return List.of(createBuilder().createRecoveryError(causalError));
       }
@@ -440,12 +440,14 @@ public final class Attributor {
           createBuilder().createFailedSync(failedSync.get(), first, action, firstSymptom));
     }
     boolean needsPowerLoss = !trials.isViolated(first, CrashTrials.KILL);
-    NodeAction error = errorTrials.findWindowError(first, action, firstSymptom, needsPowerLoss);
-    proven &= error == null || !errorTrials.mayBeIncidental(error, action);
-    return List.of(
-        error == null
-            ? createBuilder().createWindow(first, action, firstSymptom, needsPowerLoss)
-            : createBuilder().createErrorWindow(error, action, firstSymptom));
+    ErrorTrials.WindowError found =
+        errorTrials.findWindowError(first, action, firstSymptom, needsPowerLoss);
+    if (found == null || found.support() == ErrorTrials.Support.UNTESTED) {
+      Cause window = createBuilder().createWindow(first, action, firstSymptom, needsPowerLoss);
+      return List.of(found == null ? window : createBuilder().markUntestedError(window));
+    }
+    proven &= found.support() == ErrorTrials.Support.SHOWN;
+    return List.of(createBuilder().createErrorWindow(found.error(), action, firstSymptom));
   }
 
   /** A window that opens without a change of the recovered snapshot has another cause. */

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CauseBuilder {
   private static final String MISHANDLED_ERROR = "mishandled-error";
+  private static final String UNKNOWN_CAUSE = "Cause unknown: ";
 
   private final NodeHistory history;
   private final Symptom observed;
@@ -124,6 +125,20 @@ final class CauseBuilder {
                 (action.equals(start.ioError()) ? "failed " : "") + action.getName(),
                 getRuleId(symptom)),
         repair);
+  }
+
+  /**
+   * Returns {@code window} as one that may need an earlier I/O error. Its signature differs, so
+   * that a known window hides no mishandled error.
+   */
+  Cause markUntestedError(Cause window) {
+    return new Cause(
+        sanitizeSignature(window.signature() + ", after an I/O error"),
+        UNKNOWN_CAUSE + Consequences.describeViolation(observed.violation().rule()),
+        window.summary() + " No trial shows whether that needs one of the earlier I/O errors.",
+        "",
+        masks,
+        window.stacks());
   }
 
   /** Like {@link #createWindow}, for a window that only exists after {@code ioError}. */
@@ -233,7 +248,9 @@ final class CauseBuilder {
     return new Cause(
         sanitizeSignature(signature),
         formatTitle(stall, signature),
-        "The run has stalled; " + stall.failureSite() + ".",
+        "The run has stalled; "
+            + stall.failureSite()
+            + ". That is an observation; no trial has shown the cause.",
         "",
         List.of(),
         frames.isEmpty()
@@ -288,7 +305,7 @@ final class CauseBuilder {
         ? finishCause(signature, defect + ": " + consequence, summary, repair)
         : finishCause(
             signature,
-            "Cause unknown: " + consequence,
+            UNKNOWN_CAUSE + consequence,
             "No trial confirms this suspicion: " + summary,
             "");
   }

@@ -37,6 +37,21 @@ final class ErrorTrials {
   /** A crash after the site of {@code action} shows {@code symptom}, and one before it passes. */
   private record Window(NodeAction action, Symptom symptom, boolean needsPowerLoss) {}
 
+  /** What the replay without an error says about the window that followed it. */
+  enum Support {
+    /**
+     * The window followed before any message could shift the replay. Or the replay repeats its
+     * call, which is on a file of the error's role, and has no window there.
+     */
+    SHOWN,
+    /** The replay repeats the window's action without harm, but perhaps in another state. */
+    SUSPECTED,
+    /** The replay never reaches that action, so the error may only have preceded it. */
+    UNTESTED
+  }
+
+  record WindowError(NodeAction error, Support support) {}
+
   private final LoadedTarget target;
   private final Scenario scenario;
   private final NodeHistory history;
@@ -54,15 +69,21 @@ final class ErrorTrials {
     this.symptom = symptom;
   }
 
-  /** Returns the first error of the violating recovery after which it needs no further one. */
-  NodeAction findRecoveryError(NodeAction lastError) {
+  /**
+   * Returns the first error of the violating recovery after which it needs no further one, or null
+   * if the recovery also violates without any error.
+   */
+  @Nullable NodeAction findRecoveryError(NodeAction lastError) {
+    Mask noErrors = Mask.createSkippedErrors(symptom.violation().node(), Phase.RECOVERY);
+    if (isRecoveryViolated(scenario.withAddedMasks(List.of(noErrors)))) {
+      return null;
+    }
     List<NodeAction> errors = listErrors(symptom.violation().incarnation());
     // The recovery passes with the first passedCount errors, and violates with violatedCount.
     int passedCount = 0;
     int violatedCount = errors.size();
     while (violatedCount - passedCount > 1) {
-      int keptCount =
-          passedCount < MAX_KEPT_ERROR_COUNT ? passedCount + 1 : (passedCount + violatedCount) / 2;
+      int keptCount = chooseKeptCount(passedCount, violatedCount);
       if (isRecoveryViolated(skipErrors(errors, keptCount))) {
         violatedCount = keptCount;
       } else {
@@ -86,11 +107,11 @@ final class ErrorTrials {
   }
 
   /**
-   * Returns the last error that the window at {@code first} needs, or null. A replay omits the
+   * Returns the last error that the window at {@code first} may need, or null. A replay omits the
    * errors from some index on; a shifted schedule can only fail to show the window, which keeps the
    * causes apart.
    */
-  @Nullable NodeAction findWindowError(
+  @Nullable WindowError findWindowError(
       Checkpoint first, NodeAction action, Symptom firstSymptom, boolean needsPowerLoss) {
     NodeAction lastError = first.ioError();
     if (lastError == null || lastError.equals(action)) {
@@ -102,34 +123,74 @@ final class ErrorTrials {
       return null;
     }
     List<NodeAction> errors = listErrors(first.incarnation());
-    for (int keptCount = 0;
-        keptCount <= Math.min(errors.indexOf(lastError), MAX_KEPT_ERROR_COUNT);
-        keptCount++) {
+    // The window shows with the first shownCount errors, and not with absentCount.
+    int absentCount = -1;
+    int shownCount = errors.contains(lastError) ? errors.indexOf(lastError) + 1 : 0;
+    NodeAction error = lastError;
+    NodeHistory control = null;
+    while (shownCount - absentCount > 1) {
+      int keptCount = chooseKeptCount(absentCount, shownCount);
       NodeAction kept = keptCount == 0 ? null : errors.get(keptCount - 1);
-      if (hasWindow(
-          skipErrors(errors, keptCount),
-          IntStream.of(symptom.violation().node()),
-          symptom.violation(),
+      Scenario replayed = skipErrors(errors, keptCount);
+      NodeHistory replay =
+          recordHistories(replayed, IntStream.of(symptom.violation().node()), symptom.violation())
+              .get(0);
+      if (!hasWindow(
+          replayed,
+          replay,
           window,
           checkpoint ->
               checkpoint.incarnation() >= first.incarnation() && hasLastError(checkpoint, kept))) {
-        return kept;
+        absentCount = keptCount;
+        control = replay;
+      } else if (kept == null) {
+        return null;
+      } else {
+        shownCount = keptCount;
+        error = kept;
       }
     }
-    return action.getCall() != null
-            && !action.hasFileOf(lastError)
-            && hasSentSince(lastError, action)
-            && hasWindowWithoutErrors(window)
-        ? null
-        : lastError;
+    if (!hasSentSince(error, action)) {
+      return new WindowError(error, Support.SHOWN);
+    }
+    boolean hasControl =
+        control != null
+            && hasPassingAction(skipErrors(errors, absentCount), control, error, window);
+    if (action.getCall() != null
+        && !(hasControl && action.hasFileOf(error))
+        && hasWindowWithoutErrors(window)) {
+      return null;
+    }
+    if (!hasControl) {
+      return new WindowError(error, Support.UNTESTED);
+    }
+    return new WindowError(
+        error, action.getRole().equals(error.getRole()) ? Support.SHOWN : Support.SUSPECTED);
+  }
+
+  private static int chooseKeptCount(int absentCount, int shownCount) {
+    return absentCount < MAX_KEPT_ERROR_COUNT ? absentCount + 1 : (absentCount + shownCount) / 2;
   }
 
   /**
-   * An error on another file, after which the node has served its peers, may only have led the run
-   * into the window, as when it makes the node need an install.
+   * Returns whether {@code control}, which omits {@code error}, repeats the action of {@code
+   * window}, and recovers from a crash after it.
    */
-  boolean mayBeIncidental(NodeAction error, NodeAction action) {
-    return !action.getRole().equals(error.getRole()) && hasSentSince(error, action);
+  private boolean hasPassingAction(
+      Scenario replayed, NodeHistory control, NodeAction error, Window window) {
+    CrashTrials trials = new CrashTrials(target, replayed, control, symptom);
+    return control.listCheckpoints().stream()
+        .filter(
+            checkpoint ->
+                checkpoint.action() != null
+                    && checkpoint.action().getEventIndex() >= error.getEventIndex()
+                    && checkpoint.action().isRepetitionOf(window.action()))
+        .limit(MAX_TESTED_WINDOW_COUNT)
+        .anyMatch(
+            checkpoint ->
+                window.needsPowerLoss()
+                    ? trials.findPowerLossSymptom(checkpoint, POWER_LOSS) == null
+                    : !trials.isViolated(checkpoint, CrashTrials.KILL));
   }
 
   private boolean hasSentSince(NodeAction error, NodeAction action) {
@@ -156,13 +217,19 @@ final class ErrorTrials {
     return IntStream.range(0, RESEEDED_RUN_COUNT)
         .takeWhile(index -> replayWork < MAX_REPLAY_WORK)
         .anyMatch(
-            index ->
-                hasWindow(
-                    errorFree.withSeedAndFaults(scenario.seed() + index, scenario.faults()),
-                    IntStream.of(symptom.violation().node(), index % nodeCount).distinct(),
-                    null,
-                    window,
-                    checkpoint -> checkpoint.ioError() == null));
+            index -> {
+              Scenario replayed =
+                  errorFree.withSeedAndFaults(scenario.seed() + index, scenario.faults());
+              IntStream nodes = IntStream.of(symptom.violation().node(), index % nodeCount);
+              return recordHistories(replayed, nodes.distinct(), null).stream()
+                  .anyMatch(
+                      control ->
+                          hasWindow(
+                              replayed,
+                              control,
+                              window,
+                              checkpoint -> checkpoint.ioError() == null));
+            });
   }
 
   private static boolean hasLastError(Checkpoint checkpoint, @Nullable NodeAction expected) {
@@ -176,12 +243,8 @@ final class ErrorTrials {
    * Records {@code nodes} up to the event of {@code end}, or for null up to any violation. A replay
    * that goes on into a stall is cut off, and its checkpoints so far are tested.
    */
-  private boolean hasWindow(
-      Scenario replayed,
-      IntStream nodes,
-      @Nullable Violation end,
-      Window window,
-      Predicate<Checkpoint> isEligible) {
+  private List<NodeHistory> recordHistories(
+      Scenario replayed, IntStream nodes, @Nullable Violation end) {
     List<NodeHistory> controls =
         nodes
             .mapToObj(
@@ -189,7 +252,7 @@ final class ErrorTrials {
             .toList();
     long work = HistoryReplay.recordHistories(target, replayed, controls, maxWorkPerReplay);
     replayWork += controls.size() * work;
-    return controls.stream().anyMatch(control -> hasWindow(replayed, control, window, isEligible));
+    return controls;
   }
 
   private boolean hasWindow(

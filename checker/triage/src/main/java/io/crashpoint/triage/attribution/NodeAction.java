@@ -122,6 +122,16 @@ final class NodeAction {
     return call != null && other.call != null && call.path().equals(other.call.path());
   }
 
+  /** Returns whether both have one site and, if they are calls, the same path and byte range. */
+  boolean isRepetitionOf(NodeAction other) {
+    return hasSiteOf(other)
+        && (call == null
+            || (other.call != null
+                && hasFileOf(other)
+                && call.offset() == other.call.offset()
+                && call.length() == other.call.length()));
+  }
+
   boolean isSending() {
     return eventType == Event.MessageSent.class;
   }

@@ -268,7 +268,7 @@ class AttributorTest {
     }
 
     assertThat(cause.title()).isEqualTo("Cause unknown: a node cannot restart");
-    assertThat(cause.signature()).startsWith("mishandled-error");
+    assertThat(cause.signature()).matches("crash-window after delete .*, after an I/O error");
   }
 
   /** The deletion is a bug by itself, and the error only leads the run to it. */

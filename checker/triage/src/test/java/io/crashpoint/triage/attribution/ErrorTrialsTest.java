@@ -20,6 +20,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +96,59 @@ class ErrorTrialsTest {
     String steps = "elect, " + "{write: 1}, {crash: C}, {restart: C}, {catch_up: C}, ".repeat(2);
 
     assertThat(findCause(target, steps + KILL, errors).signature())
+        .isEqualTo("mishandled-error on identity.tmp: cannot-restart");
+  }
+
+  /** No run without the error deletes the file, so no trial tests that deletion. */
+  @Test
+  void errorThatNoTrialHasTestedIsNotNamed() {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(raft.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                var task = new FaultyStorage(environment.getDataDirectory()).deleteLongAfterError();
+                environment.getProtocolExecutor().schedule(new FutureTask<>(task), 2_000);
+                return super.startNode(environment);
+              }
+
+              @Override
+              public String getFileRole(String path) {
+                return path.matches("identity|unused") ? "part" : path;
+              }
+            });
+
+    Cause cause =
+        findCause(target, "elect, {wait: 3s}, " + KILL, List.of(ERROR.formatted("part", 2, "eio")));
+
+    assertThat(cause.signature()).matches("crash-window after delete .*, after an I/O error");
+    assertThat(cause.title()).startsWith("Cause unknown");
+    assertThat(cause.repair()).isEmpty();
+  }
+
+  @Test
+  void fifthOfSixErrorsIsNamed() {
+    LoadedTarget target =
+        raft.withTarget(
+            new ForwardingTarget(raft.getTarget()) {
+              @Override
+              public TargetNode startNode(NodeEnvironment environment) throws IOException {
+                new FaultyStorage(environment.getDataDirectory()).ignoreSixWriteErrors();
+                return super.startNode(environment);
+              }
+
+              @Override
+              public String getFileRole(String path) {
+                return path;
+              }
+            });
+    List<String> errors =
+        Stream.concat(
+                Stream.of(ERROR.formatted("identity.tmp", 1, "eio")),
+                Stream.of(1, 2, 3, 4, 5).map(count -> ERROR.formatted("unused", count, "eio")))
+            .toList();
+
+    assertThat(findCause(target, "elect, " + KILL, errors).signature())
         .isEqualTo("mishandled-error on identity.tmp: cannot-restart");
   }
 

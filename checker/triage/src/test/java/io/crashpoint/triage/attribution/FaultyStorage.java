@@ -137,6 +137,21 @@ final class FaultyStorage {
     }
   }
 
+  /** Ignores the failed writes of six files, and needs only the fifth, under another name. */
+  void ignoreSixWriteErrors() throws IOException {
+    if (Files.exists(file)) {
+      checkFile();
+      return;
+    }
+    for (String name : List.of("unused", "unused", "unused", "unused", "identity.tmp", "unused")) {
+      try {
+        writeDurably(directory.resolve(name));
+      } catch (IOException ignored) { // The bug.
+      }
+    }
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
   boolean deleteFile() throws IOException {
     return Files.deleteIfExists(file);
   }
