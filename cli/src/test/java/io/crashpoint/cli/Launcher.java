@@ -57,6 +57,16 @@ record Launcher(Path directory, Map<String, String> environment) {
         });
   }
 
+  /** Returns the jar of a Raft library whose recovery throws if {@code condition} holds. */
+  Path buildFailingRecovery(String condition) throws IOException {
+    String patch =
+        Files.readString(ROOT.resolve("checker/report/src/test/browser/markup.patch"))
+            .replace("entries.getLastTerm() >= 0", condition);
+    Path file = writeFile("failing-recovery.patch", patch);
+    List<String> command = List.of(ROOT.resolve("mutants/build").toString(), file.toString());
+    return Path.of(runProcess(command).assertStatus(0).output().strip());
+  }
+
   Result runCommand(Object... arguments) {
     return runProcess(
         Stream.concat(

@@ -127,6 +127,32 @@ class MissingEvidenceIT {
     launcher.runCommand("replay", file, "--target", "raft").assertStatus(0);
   }
 
+  /** No class file holds the name strict_mode. */
+  @Test
+  void aPassWithoutAPropertyWithAComputedNameIsNoFix() throws IOException {
+    String condition = "Boolean.getBoolean(\"STRICT_MODE\".toLowerCase(java.util.Locale.ROOT))";
+    Launcher recorder =
+        new Launcher(
+            directory,
+            Map.of("JAVA_OPTS", "-Xmx1g -XX:TieredStopAtLevel=1 -Dstrict_mode=true -Dci.job=41"));
+    recorder.writeFile("campaign.yaml", "runs: 1\nstrategy: random\nsteps: [elect]");
+    Path library = recorder.buildFailingRecovery(condition);
+    recorder
+        .runCommand(
+            "check", "campaign.yaml", "--library", library, "--fail-fast", "--output", "out")
+        .assertStatus(1);
+    String file =
+        "out/findings/" + recorder.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+    Path laterLibrary = recorder.buildFailingRecovery("entries != null && " + condition);
+
+    assertThat(
+            new Launcher(directory)
+                .runCommand("replay", file, "--library", laterLibrary)
+                .assertStatus(3)
+                .output())
+        .contains("the system properties [strict_mode]");
+  }
+
   @Test
   void aReplayCommandRepeatsAPropertyWhosePrefixTheJdkAlsoUses() throws IOException {
     Launcher launcher =

@@ -2,6 +2,7 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.LibraryProperties;
+import io.crashpoint.sandbox.runtime.SystemProperties;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
@@ -32,7 +33,10 @@ public final class RecordingCheck {
     List<String> changedNames =
         LibraryProperties.listChangedNames(config.finding().getOrDefault(Build.PROPERTIES_KEY, ""))
             .stream()
-            .filter(name -> LibraryProperties.isNamedIn(build.bundle().listAllJars(), name))
+            .filter(
+                name ->
+                    SystemProperties.wasRead(name)
+                        || LibraryProperties.isNamedIn(build.bundle().listAllJars(), name))
             .toList();
     if (!changedNames.isEmpty()) {
       return Optional.of(
