@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `GateIT.aBugOfTheOldBuildCatchesNoCanary`
+- Test: `GateIT.aBugOfTheOldBuildCatchesNoCanary`, `GateIT.aRareBugOfTheOldBuildCatchesNoCanary`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ Any finding that was not muted counted, and a gate needs no mutes.
 
 ## Fix
 
-A finding does not count if the baseline, a replay or one batch of variants shows it on the old build. An old bug that none of these shows can still catch the canary.
+A finding counts only if the [gate's own rule](../merge-gate.md) blames the canary for it: variants of the shrunk run show it with twelve seeds while the old build passes, and none shows it on the old build.
+That costs one shrinking and at least 16 batches of variants, on one thread.
+
+A first fix accepted any finding that the baseline, a replay and four batches did not show on the old build. A rare old bug passed that test.

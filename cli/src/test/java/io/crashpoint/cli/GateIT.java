@@ -314,6 +314,21 @@ class GateIT {
     assertThat(runGate(oldJar, oldJar).assertStatus(status).output()).contains(expectedDetail);
   }
 
+  /** Both builds fail one start in 900, but never the same one. */
+  @Test
+  void aRareBugOfTheOldBuildCatchesNoCanary() throws IOException {
+    Path oldJar = buildRareBug(0);
+    launcher.writeFile(
+        "campaign.yaml",
+        "runs: 2\nstrategy: random\nsteps: [elect]\nrequire: {canary: " + buildRareBug(1) + "}");
+
+    assertThat(runGate(oldJar, oldJar).assertStatus(3).output()).contains("was not caught");
+  }
+
+  private Path buildRareBug(int value) throws IOException {
+    return launcher.buildFailingRecovery("new java.util.Random().nextInt(900) == " + value);
+  }
+
   @Test
   void comparisonsCountInTheProgressAndEndAtTheTimeLimit() throws Exception {
     TargetBundle bundle =

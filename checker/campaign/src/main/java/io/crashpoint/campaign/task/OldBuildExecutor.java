@@ -13,13 +13,17 @@ import io.crashpoint.campaign.gate.PairRunner;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
+import io.crashpoint.report.FindingStatus;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.triage.finding.FindingGroup;
 import io.crashpoint.triage.finding.RunFinding;
+import io.crashpoint.triage.shrink.ShrinkBudget;
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,9 +109,10 @@ final class OldBuildExecutor implements AutoCloseable {
   }
 
   /**
-   * Returns whether the old build may have {@code finding} of the search of {@code canaryBuild}.
+   * Returns whether the old build may have {@code finding} of the search of {@code canaryBuild}. A
+   * rare old bug shows in few runs of the old build, so only the gate's own rule excludes it.
    */
-  boolean hasCanaryFinding(Build canaryBuild, RunFinding finding) {
+  boolean hasCanaryFinding(Build canaryBuild, RunFinding finding, BooleanSupplier overdue) {
     if (gate.knownIds().contains(finding.id())) {
       return true;
     }
@@ -121,12 +126,44 @@ final class OldBuildExecutor implements AutoCloseable {
     if (runner.replayOnOld(text, finding.traceDigest()) || runner.isRenamedInReplays()) {
       return true;
     }
-    return IntStream.range(0, PairRunner.BATCHES_PER_SET)
-        .mapToObj(
-            index ->
-                (index == 0 ? runner : new PairRunner(canaryBuild, oldBuild, group))
-                    .runBatch(text, index))
-        .anyMatch(counts -> counts.oldEvidence() != null || !counts.sameTraceIds().isEmpty());
+    String shrunkText = shrinkCanaryFinding(canaryBuild, group, overdue);
+    FindingComparison comparison = new FindingComparison();
+    for (List<Integer> round = comparison.startRound();
+        !round.isEmpty();
+        round = comparison.startRound()) {
+      for (int index : round) {
+        comparison.addBatch(
+            (index == 0 ? runner : new PairRunner(canaryBuild, oldBuild, group))
+                .runBatch(isUnshrunkBatch(index) ? text : shrunkText, index));
+        if (comparison.getCounts().oldEvidence() != null) {
+          return true;
+        }
+      }
+    }
+    // A canary need not have the old build's bugs, so the lack of one is no sign of a fix.
+    Set<String> oldIds = comparison.getCounts().oldCountsById().keySet();
+    return comparison.decideOrigin(false, oldIds, null).status() != FindingStatus.INTRODUCED;
+  }
+
+  private String shrinkCanaryFinding(
+      Build canaryBuild, FindingGroup group, BooleanSupplier overdue) {
+    CampaignConfig config = Canary.createConfig(inputs);
+    return ShrunkFinding.shrinkGroup(
+            canaryBuild,
+            config,
+            /* isMain= */ true,
+            group,
+            ShrinkBudget.BRIEF,
+            Set.of(),
+            "",
+            Instant.ofEpochMilli(inputs.startTimeMillis()),
+            overdue)
+        .fileText();
+  }
+
+  private static boolean isUnshrunkBatch(int batchIndex) {
+    return batchIndex / PairRunner.BATCHES_PER_SET % UNSHRUNK_BATCH_PERIOD
+        == UNSHRUNK_BATCH_REMAINDER;
   }
 
   /**
@@ -153,9 +190,8 @@ final class OldBuildExecutor implements AutoCloseable {
         return PairCounts.createEmpty(RERUN_EVIDENCE);
       }
     }
-    int setIndex = task.batchIndex() / PairRunner.BATCHES_PER_SET;
     return runner.runBatch(
-        setIndex % UNSHRUNK_BATCH_PERIOD == UNSHRUNK_BATCH_REMAINDER
+        isUnshrunkBatch(task.batchIndex())
             ? formatExample(source, source.group().example())
             : task.fileText(),
         task.batchIndex());
