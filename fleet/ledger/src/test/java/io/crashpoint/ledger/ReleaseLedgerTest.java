@@ -88,7 +88,8 @@ final class ReleaseLedgerTest {
     database.runTransaction(
         transaction -> {
           transaction.executeUpdate("UPDATE retention_clock SET millis = sign(millis)");
-          return transaction.executeUpdate("UPDATE campaign SET reported_at = sign(reported_at)");
+          return transaction.executeUpdate(
+              "UPDATE campaign SET reported_at = sign(reported_at), retained_since = sign(retained_since)");
         });
     return TestReplicas.dumpRows(database);
   }
