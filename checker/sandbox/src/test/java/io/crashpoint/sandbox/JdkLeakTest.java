@@ -185,6 +185,29 @@ class JdkLeakTest {
     assertThat(runProgram(1, "formatInTwoWays")).isEqualTo(true);
   }
 
+  /** Java 17 itself prints other digits for the first six. */
+  @ParameterizedTest
+  @CsvSource({
+    "float, 2.1474836E9",
+    "float, -1.0E16",
+    "float, 1.1754944E-38",
+    "double, 2.0E23",
+    "double, 2.82879384806159E17",
+    "double, 9.9E-324",
+    "double, 2.14748365E9",
+    "double, 0.30000000000000004",
+    "double, 0.001234567",
+    "float, 1234567.0",
+    "float, -0.0",
+    "double, -Infinity"
+  })
+  void numberHasTheSameDigitsOnEveryJdk(String type, String text) {
+    Object number =
+        type.equals("float") ? (Object) Float.valueOf(text) : (Object) Double.valueOf(text);
+
+    assertThat(runProgram(1, "formatNumber", number)).isEqualTo(List.of(text));
+  }
+
   @Test
   void codeOutsideANodeListsEveryProperty() throws Throwable {
     assertThat(FixtureBundle.callMethod(target, "LeakingLibrary.listTemporaryDirectory"))
