@@ -23,7 +23,7 @@ with other bugs, and the search also moves the faults as for a finding file. Wit
 The five scripts show their bugs at the seeds 2 to 13. So do J3, J4, R8 and R11, which had become inconclusive, and S1 and S2 of 0.3.0 and 0.4.0.
 SOFAJRaft's F1, which the bundled version has fixed, still passes, in 9 s.
 
-A script that passes now costs up to 100 runs, or a million events. Without the comment, a script whose runs are long passes after fewer seeds,
-since it states no violation that the pass would deny.
+A script that passes now costs up to 100 runs. Without the comment, it passes after 2 million units of work, which are 80 seeds of K10 and 27 of a short script on a whole server.
+A first version lacked that bound, and took over a minute on such a server. It also compared the numbers in `TEXT`, although J6 recovers another term with another seed.
 
 CI had accepted any outcome of any shipped file, if 100 runs found any violation. It now requires the message of each file's bug from `replay`.

@@ -12,7 +12,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** Replays the script of jgroups-raft's bug J1 with a seed whose own run does not show it. */
 @Tag("long")
 class ScriptReplayIT {
-  private static final String EXPECTATION = "# Expected: with no vote\n";
+  /** The violation has another term. */
+  private static final String EXPECTATION = "# Expected: recovered term 999 with no vote\n";
+
   private static final String STEPS =
       "steps: [{write: 1}, {catch_up: all}, {crash: {nodes: B, kind: power-loss, loss: all}}]\n";
   private static final int MAX_SEED = 20;

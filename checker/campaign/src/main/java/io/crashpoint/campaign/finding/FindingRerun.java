@@ -189,10 +189,15 @@ public final class FindingRerun {
    * of a script is its {@link ScriptExpectation}.
    */
   public static Optional<Recurrence> findRecurrence(
-      Build build, CampaignConfig config, RerunBudget budget) {
+      Build build, CampaignConfig config, RerunBudget findingBudget) {
+    Optional<ScriptExpectation> script = ScriptExpectation.readExpectation(config);
+    RerunBudget budget =
+        script.equals(Optional.of(ScriptExpectation.ANY_VIOLATION))
+            ? RerunBudget.createForScript()
+            : findingBudget;
     try (RunStarts unused = new RunStarts(budget::countRun)) {
       return Optional.ofNullable(config.finding().get("id"))
-          .or(() -> ScriptExpectation.readExpectation(config).map(expectation -> "script"))
+          .or(() -> script.map(expectation -> "script"))
           .map(id -> new FindingFile(id, id, id, config.text(), /* saved= */ true))
           .map(file -> new FindingRerun(build, file, Set.of(), budget, RerunPart.WHOLE))
           .flatMap(
@@ -299,7 +304,7 @@ public final class FindingRerun {
   }
 
   private boolean namesViolation() {
-    return script == null || !script.message().isEmpty();
+    return !ScriptExpectation.ANY_VIOLATION.equals(script);
   }
 
   private Result createFailure(EarlierFinding earlier, Verdict verdict, String detail) {

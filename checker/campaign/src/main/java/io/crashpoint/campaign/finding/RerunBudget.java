@@ -13,6 +13,9 @@ public final class RerunBudget {
   /** A unit of work is about a microsecond of CPU time. */
   public static final long REPLAY_WORK = 120_000_000;
 
+  /** For a script that expects no violation, which is replayed far more often than a finding. */
+  private static final long SCRIPT_WORK = 2_000_000;
+
   private static final int PERCENT_PER_LINE = 5;
 
   private final long maxWork;
@@ -30,6 +33,10 @@ public final class RerunBudget {
 
   public static RerunBudget createUnlimited() {
     return new RerunBudget(Long.MAX_VALUE, line -> {});
+  }
+
+  static RerunBudget createForScript() {
+    return new RerunBudget(SCRIPT_WORK, line -> {});
   }
 
   void countRun() {

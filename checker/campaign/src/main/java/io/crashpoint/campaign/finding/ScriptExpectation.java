@@ -13,6 +13,8 @@ import java.util.regex.Pattern;
  *     message must contain; empty if it has none, and any violation counts
  */
 record ScriptExpectation(String message) {
+  static final ScriptExpectation ANY_VIOLATION = new ScriptExpectation("");
+
   private static final Pattern COMMENT = Pattern.compile("(?m)^# Expected: (.*\\S)");
 
   /**
@@ -28,11 +30,12 @@ record ScriptExpectation(String message) {
       return Optional.of(new ScriptExpectation(comment.group(1).strip()));
     }
     return config.profiles().get(0).scenarioSeed() == null
-        ? Optional.of(new ScriptExpectation(""))
+        ? Optional.of(ANY_VIOLATION)
         : Optional.empty();
   }
 
+  /** Terms and indexes depend on the timing, so any number matches any other. */
   boolean isMetBy(Violation violation) {
-    return violation.message().contains(message);
+    return violation.message().replaceAll("\\d+", "0").contains(message.replaceAll("\\d+", "0"));
   }
 }
