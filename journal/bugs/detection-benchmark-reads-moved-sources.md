@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a run of `benchmarks/detection`
-- Test: none; `benchmarks/detection` shows it
+- Test: `.ci/benchmark-sources`
 
 ## Symptom
 

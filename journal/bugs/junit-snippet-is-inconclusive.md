@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: none reads the manual; `ReplicaCrashTest.survivesCrashes` makes the call that it now shows
+- Test: `ShippedFilesTest.junitSnippetOfTheManualIsPartOfTheExampleTest`, `ReplicaCrashTest.survivesCrashes`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: the generator of [divergent histories](../deep-search.md), in a campaign on `mutants/legal`
-- Test: none of its own; `mutants/verify` runs a campaign on each legal variant. The violating runs pass on the fixed variant
+- Test: `LegalVariantIT.logWithAGapSendsNoReplacedEntry`
 
 ## Symptom
 

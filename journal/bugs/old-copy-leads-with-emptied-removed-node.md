@@ -2,7 +2,7 @@
 
 - State: limit
 - Found by: an independent model tester
-- Test: `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader`, for the pair
+- Test: `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader` for the pair, `UndetectableRollbackTest.oldCopyAndRemovedNodesLoseCommittedEntryBecauseOfOpenBug`
 
 ## Symptom
 

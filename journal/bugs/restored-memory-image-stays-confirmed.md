@@ -2,7 +2,7 @@
 
 - State: limit
 - Found by: a code review
-- Test: None; the case is outside the guarantee
+- Test: `UndetectableRollbackTest.memoryImageLosesCommittedEntryBecauseOfOpenBug`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: limit
 - Found by: a code review
-- Test: `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly`
+- Test: `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsLeakOfOneFileInTwoRepetitionsBecauseOfOpenBug`, `reportsLeakOnlyAbove52FilesIn64Repetitions`
 
 ## Symptom
 

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester of the operator's tools
-- Test: none; `.ci/containers` validates the manifest
+- Test: `ShippedFilesTest.startupProbeCannotEndAMigration`
 
 ## Symptom
 
@@ -14,4 +14,4 @@ The port opens only after the migration, which is one transaction.
 
 ## Fix
 
-The probe allows a day. A coordinator that cannot reach its ledger still exits after 40 s.
+The probe first allowed a day. The manifest now runs replicas, which open their port at once and migrate in their first cycle as leader, so it allows five minutes.

@@ -7,7 +7,7 @@ finding:
   seed: s23-jWAvbNAgDMn7PE7NOLAQACCQC3XAkAAAEAAQKq7QMAAgEBAKCcAQAPBgcKCw4PEhQVFhcYGTY4BgABAgMEBQQAMDhAoWw
   trace_digest: 764b8189600be9cb
 target: raft
-scenario_seed: 1
+scenario_seed: 614209457803212
 cluster: {voters: 1, spares: 2, upgrade_from: 0}
 traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percent: 0, keys: 4, hot_key_percent: 0, value_bytes: 8, boundary_percent: 0, degenerate_percent: 0}
 snapshot: {bytes: 2KB, chunk_bytes: 1KiB, interval: 7}

@@ -19,6 +19,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
 class BaselineIT {
+  /** Release 0.2.0 wrote this file. Do not edit it. */
+  private static final Path EARLIER_FINDING =
+      Launcher.ROOT.resolve("cli/src/test/resources/finding-0.2.0.yaml");
+
   private static final String NIGHT =
       "runs: 40\nfaults: {installs: 1, voter_changes: 1, io_errors: 0, lost_disk_percent: 0}\n";
 
@@ -288,10 +292,24 @@ class BaselineIT {
   }
 
   @Test
+  void unchangedFindingOfAnEarlierReleaseShowsItsBugAndNoFix() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("snapshot-published-unsynced");
+    Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: old.yaml");
+    launcher.writeFile("old.yaml", Files.readString(EARLIER_FINDING));
+
+    launcher.runCommand("replay", "old.yaml", "--library", mutant, "--bisect").assertStatus(1);
+    launcher.runCommand("replay", "old.yaml", "--bisect").assertStatus(125);
+    assertThat(launcher.runCommand("check", config, "--output", "old").assertStatus(3).output())
+        .contains("another release recorded this run");
+  }
+
+  @Test
   void findingOfAnEarlierReleaseIsFixedOnlyOnceItsFileIsConfirmed() throws IOException {
     Launcher launcher = new Launcher(directory);
+    // The recorded seed no longer reaches the fault, so its run could not pass.
     String text =
-        Files.readString(Launcher.ROOT.resolve("cli/src/test/resources/finding-0.2.0.yaml"));
+        Files.readString(EARLIER_FINDING).replaceFirst("scenario_seed: \\d+", "scenario_seed: 1");
     Path config = launcher.writeFile("gate.yaml", IDLE + "saved_findings: old.yaml");
 
     launcher.writeFile("old.yaml", text);

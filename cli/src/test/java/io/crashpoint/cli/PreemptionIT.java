@@ -92,43 +92,54 @@ class PreemptionIT {
 
   @Test
   void defaultCampaignFindsARaceAndReplaysItsSwitches(@TempDir Path directory) throws IOException {
-    Launcher launcher = new Launcher(directory);
-    Path mutant = Launcher.buildMutant("checksum-instance-shared-between-threads");
-    String output;
-    JsonNode finding;
-    int seed = 0;
-    // Where the race shows as a crash window, the repair names only that window.
-    do {
-      assertThat(++seed).as("campaigns until the race shows without a crash").isLessThan(10);
-      output =
-          launcher
-              .runCommand(
-                  "check",
-                  "--library",
-                  mutant,
-                  "--fail-fast",
-                  "--seed",
-                  seed,
-                  "--threads",
-                  2,
-                  "--output",
-                  OUTPUT)
-              .assertStatus(1)
-              .output();
-      finding = launcher.readSummary(OUTPUT).at("/findings/0");
-    } while (finding.get("signature").asText().startsWith("crash-window"));
-    String file = OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml";
+    findAndReplayRace(directory, "{}");
+  }
 
-    assertThat(output).contains("preempted", "us at Encoding.computeChecksum(Encoding.java:");
+  /** With crashes, the race can show as a crash window, whose repair names only that window. */
+  @Test
+  void campaignWithoutCrashesNamesTheRacingMethod(@TempDir Path directory) throws IOException {
+    JsonNode finding =
+        findAndReplayRace(directory, "{strategy: random, faults: {crashes: 0, io_errors: 0}}");
+
     assertThat(finding.get("repair").asText())
         .startsWith("no preemption at Encoding.computeChecksum");
     assertThat(finding.at("/suspected_locations").valueStream().limit(3))
         .anyMatch(location -> location.get("method").asText().equals("computeChecksum"));
+  }
+
+  /** Returns the first finding of the campaign {@code configText} with seed 1. */
+  private static JsonNode findAndReplayRace(Path directory, String configText) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("checksum-instance-shared-between-threads");
+    Path config = launcher.writeFile("campaign.yaml", configText);
+    String output =
+        launcher
+            .runCommand(
+                "check",
+                config,
+                "--library",
+                mutant,
+                "--fail-fast",
+                "--seed",
+                1,
+                "--threads",
+                2,
+                "--output",
+                OUTPUT)
+            .assertStatus(1)
+            .output();
+    JsonNode finding = launcher.readSummary(OUTPUT).at("/findings/0");
+    String file = OUTPUT + "/findings/" + finding.get("id").asText() + ".yaml";
+
+    assertThat(output).contains("preempted", "us at Encoding.computeChecksum(Encoding.java:");
     assertThat(directory.resolve(file)).content().containsPattern("kept_switches: \"?s[0-9a-f]+");
     for (String source : List.of(finding.get("seed").asText(), file)) {
       Launcher.Result result =
-          launcher.runCommand("replay", source, "--library", mutant, "--json").assertStatus(1);
+          launcher
+              .runCommand("replay", source, "--config", config, "--library", mutant, "--json")
+              .assertStatus(1);
       assertThat(result.parseOutput().get("trace_digest")).isEqualTo(finding.get("trace_digest"));
     }
+    return finding;
   }
 }

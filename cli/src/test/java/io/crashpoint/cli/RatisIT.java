@@ -35,6 +35,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,21 +94,27 @@ class RatisIT {
 
   @Test
   void doesNotBlameATornWriteOnAnEarlierError() {
-    Scenario scenario =
-        BUILD.createScenario(
-            ConfigReader.parse(
-                "torn.yaml",
-                """
-                scenario_seed: 2
-                library: {log_segment_size_max: 1000000}
-                steps: [{elect: A}, {write: 1}, {catch_up: all}, {wait: 500ms},
-                  {crash: {nodes: B, kind: enospc, at_call: 1}}, {snapshot: {nodes: B, wait: false}}, {wait: 4s},
-                  {crash: {nodes: B, kind: power-loss, loss: "zero-tail:1", at_call: 2}},
-                  {write_sized: {bytes: 2000}}]
-                """));
-    assertThat(listCauseSummaries(scenario))
-        .isNotEmpty()
-        .noneMatch(summary -> summary.contains("the failed "));
+    String script =
+        """
+        library: {log_segment_size_max: 1000000}
+        steps: [{elect: A}, {write: 1}, {catch_up: all}, {wait: 500ms},
+          {crash: {nodes: B, kind: enospc, at_call: 1}}, {snapshot: {nodes: B, wait: false}}, {wait: 4s},
+          {crash: {nodes: B, kind: power-loss, loss: "zero-tail:1", at_call: 2}},
+          {write_sized: {bytes: 2000}}]
+        """;
+    // Whether the power loss tears the write depends on the seed.
+    List<String> summaries =
+        IntStream.rangeClosed(1, 8)
+            .mapToObj(seed -> ConfigReader.parse("torn.yaml", script + "scenario_seed: " + seed))
+            .map(BUILD::createScenario)
+            .filter(
+                scenario ->
+                    Simulation.runScenario(BUILD.target(), scenario, RunListener.NONE).violation()
+                        != null)
+            .flatMap(scenario -> listCauseSummaries(scenario).stream())
+            .toList();
+
+    assertThat(summaries).isNotEmpty().noneMatch(summary -> summary.contains("the failed "));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.Loss;
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.sandbox.TargetBundle;
@@ -32,6 +33,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks the bundled releases of SOFAJRaft and jgroups-raft. No test depends on one seed. */
@@ -113,12 +115,17 @@ class ThreadedTargetsIT {
     assertThat(messages).containsOnly("");
   }
 
-  @Test
-  void decidesARunInWhichElectStallsJGroupsRaft() {
+  /** With the seeds that violate, the attempts of the first step stall the library. */
+  @ParameterizedTest
+  @CsvSource({"33791698514342, PASS,", "32, VIOLATION, NO_PROGRESS", "60, VIOLATION, NO_PROGRESS"})
+  void decidesARunInWhichElectStallsJGroupsRaft(
+      long seed, Verdict expectedVerdict, Rule expectedRule) {
     Scenario scenario =
         createJGroupsScenario(
-            """
-            scenario_seed: 33791698514342
+            "scenario_seed: "
+                + seed
+                + "\n"
+                + """
             cluster: {voters: 3, spares: 1, upgrade_from: 0}
             traffic: {clients: 1, read_percent: 0, delete_percent: 0, compare_and_set_percent: 0, keys: 4, hot_key_percent: 0, value_bytes: 8, boundary_percent: 0, degenerate_percent: 0}
             snapshot: {bytes: 12KB, chunk_bytes: 4KiB, interval: 0}
@@ -155,7 +162,9 @@ class ThreadedTargetsIT {
     RunOutcome outcome =
         Simulation.runScenario(loadBuild("jgroups-raft").target(), scenario, RunListener.NONE);
 
-    assertThat(outcome.verdict()).as(outcome.message()).isIn(Verdict.PASS, Verdict.VIOLATION);
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(expectedVerdict);
+    assertThat(outcome.violation() == null ? null : outcome.violation().rule())
+        .isEqualTo(expectedRule);
   }
 
   @Test

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Blocks each resource on the leader, and slows it on all nodes. */
 class StalledLeaderTest {
@@ -96,6 +97,48 @@ class StalledLeaderTest {
 
     assertThat(backupCount).isGreaterThanOrEqualTo(10 - NODE_IDS.size());
     assertThat(countWonTerms()).isBetween(2, 1 + NODE_IDS.size());
+  }
+
+  /** The longer timeout of the snapshot executor is harmless only while that delays no commit. */
+  @Test
+  void leaderCommitsUntilItsBlockedSnapshotTimesOut() {
+    cluster.getMember(0).snapshotDelayMillis = 10_000;
+    var unused = cluster.getNode(0).takeSnapshot();
+
+    for (int count = 0; count < Resource.SNAPSHOT.firstTimeoutMillis / 100 - 1; count++) {
+      var write = cluster.getNode(0).proposeCommand(new byte[] {'b'});
+      cluster.runFor(100);
+      assertThat(write).isCompleted();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void blockedLeaderTransfersToTheOnlyReachableVoter(int successorId) {
+    cluster.setIsolated(3 - successorId, true);
+    cluster.getMember(0).applyDelayMillis = 20_000;
+    var unused = cluster.getNode(0).proposeCommand(new byte[] {'b'});
+
+    for (int second = 0; second < 10 && cluster.findLeader() == 0; second++) {
+      cluster.runFor(1100);
+    }
+
+    assertThat(cluster.getMember(successorId).wonTerms).isNotEmpty();
+  }
+
+  @Test
+  void onlyVoterKeepsLeadingThroughAStall() throws IOException {
+    try (TestCluster single =
+        TestCluster.startServing(directory.resolve("single"), SETTINGS, 1, 1)) {
+      single.getMember(0).applyDelayMillis = 3000;
+      var write = single.getNode(0).proposeCommand(new byte[] {'b'});
+      single.runFor(2000);
+      single.getMember(0).applyDelayMillis = 0;
+      single.runFor(2000);
+
+      assertThat(write).isCompleted();
+      assertThat(single.getMember(0).wonTerms).hasSize(1);
+    }
   }
 
   @Test

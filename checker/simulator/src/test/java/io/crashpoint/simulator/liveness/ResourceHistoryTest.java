@@ -44,6 +44,23 @@ class ResourceHistoryTest {
         .isEmpty();
   }
 
+  /**
+   * Expected failure: the correct result is "growth of files". See
+   * journal/bugs/small-leaks-pass.md.
+   */
+  @Test
+  void acceptsLeakOfOneFileInTwoRepetitionsBecauseOfOpenBug() {
+    assertThat(findGrowth(128, count -> new ResourceUsage(count / 2, 0, 1))).isEmpty();
+  }
+
+  /** The allowance is 48 files, and one for each of the 4 retained entries. */
+  @Test
+  void reportsLeakOnlyAbove52FilesIn64Repetitions() {
+    assertThat(findGrowth(128, count -> new ResourceUsage(count > 64 ? 52 : 0, 0, 1))).isEmpty();
+    assertThat(findGrowth(128, count -> new ResourceUsage(count > 64 ? 53 : 0, 0, 1)))
+        .isEqualTo("growth of files");
+  }
+
   @Test
   void acceptsUsageThatFluctuates() {
     assertThat(findGrowth(128, count -> new ResourceUsage(count % 43, 0, count == 128 ? 100 : 1)))

@@ -35,6 +35,7 @@ class LongLoopTest {
     "executors, awaitFlag",
     "none, pollInTurn",
     "none, repeatFiniteLoops",
+    "none, rewriteSameBytes",
     "simulated, rewriteSameBytes"
   })
   void taskThatRepeatsItsStateIsHung(String mode, String program) {
@@ -117,7 +118,9 @@ class LongLoopTest {
   void endlessWritesEndAtABoundedSize() {
     RunOutcome outcome = runProgram("none", "appendForever", "");
 
+    // The file grows, so the state never repeats, and the loop might still end.
     assertThat(outcome.verdict()).isEqualTo(Verdict.INCONCLUSIVE);
+    assertThat(outcome.message()).contains("a loop in LoopingLibrary.", "threads.loop_budget");
     // Files.write makes 128 calls for each MiB.
     assertThat(outcome.statistics().getEventCount()).isLessThan(400 * 128);
   }

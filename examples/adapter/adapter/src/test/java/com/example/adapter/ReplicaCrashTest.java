@@ -21,7 +21,7 @@ class ReplicaCrashTest {
 
   @Test
   void survivesCrashes(Crashpoint crashpoint) throws Exception {
-    crashpoint.checkCampaign(RESOURCES.resolve("campaign.yaml"));
+    crashpoint.checkCampaign(Path.of("src/test/resources/campaign.yaml"));
   }
 
   @Test

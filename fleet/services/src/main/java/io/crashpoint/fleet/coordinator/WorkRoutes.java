@@ -31,7 +31,7 @@ final class WorkRoutes implements AutoCloseable {
   static final int MIN_EXCHANGE_KIB = 16;
 
   /** An exchange without an answer by then is told to repeat, well before its client's timeout. */
-  private static final long PENDING_AFTER_MILLIS = 2_200;
+  static final long PENDING_AFTER_MILLIS = 2_200;
 
   private static final long CACHED_ARTIFACT_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final int CACHED_SPECIFICATION_COUNT = 64;

@@ -54,6 +54,7 @@ final class SlowLedgerTest {
       throws Exception {
     CoordinatorSettings settings = CoordinatorSettings.readDirectory(directory, "127.0.0.1", 0);
     Semaphore permits = new Semaphore(0);
+    long startNanos = System.nanoTime();
     try (Ledger ledger = Ledger.openUrl(Ledger.createSqliteUrl(directory));
         Coordinator coordinator =
             new Coordinator(
@@ -85,31 +86,35 @@ final class SlowLedgerTest {
         assertThat(sendRequest(exchange).statusCode()).isEqualTo(CoordinatorClient.PENDING_STATUS);
       }
       // No cycle has ended, and the request has waited for over four seconds.
-      assertThat(fetchHealth(coordinator))
-          .matches("degraded: workers wait .*\\n|the ledger is unavailable\\n");
-      HttpRequest scrape =
-          HttpRequest.newBuilder(coordinator.getUrl().resolve("/metrics"))
-              .header("Authorization", settings.workerToken().formatHeader())
-              .build();
-      Matcher delay =
-          Pattern.compile("(?m)^crashpoint_exchanges_delay_seconds (.*)")
-              .matcher(new String(sendRequest(scrape).body(), StandardCharsets.UTF_8));
-      assertThat(delay.find()).isTrue();
-      assertThat(Double.parseDouble(delay.group(1))).isGreaterThan(4);
+      assertDelayIsReported(coordinator, settings, startNanos);
 
-      permits.release(1_000_000);
       HttpResponse<byte[]> response;
       do {
+        startNanos = System.nanoTime();
+        permits.release();
+        while (permits.availablePermits() > 0 || !permits.hasQueuedThreads()) {
+          Thread.sleep(5);
+        }
         response = sendRequest(exchange);
       } while (response.statusCode() == CoordinatorClient.PENDING_STATUS);
       assertThat(Codec.decodeValue(response.body(), Exchange.Response.class).leases())
           .singleElement()
           .extracting("attempt")
           .isEqualTo(1);
+      // The cycle that answered has just committed, and the next one is blocked.
+      assertDelayIsReported(coordinator, settings, startNanos);
+
+      permits.release(1_000_000);
       while (!fetchHealth(coordinator).equals("ok\n")) {
         Thread.sleep(20);
       }
     }
+  }
+
+  @Test
+  void answersPendingASecondBeforeClientTimeout() {
+    assertThat(CoordinatorClient.WORK_TIMEOUT.toMillis() - WorkRoutes.PENDING_AFTER_MILLIS)
+        .isGreaterThanOrEqualTo(1_000);
   }
 
   @Test
@@ -137,6 +142,27 @@ final class SlowLedgerTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  /** The coordinator's last commit, or its start, is not before {@code startNanos}. */
+  private void assertDelayIsReported(
+      Coordinator coordinator, CoordinatorSettings settings, long startNanos) throws Exception {
+    String health = fetchHealth(coordinator);
+    // Only a pause of this JVM lets ten seconds pass, after which the ledger is rightly
+    // unavailable.
+    boolean mayBeUnavailable = System.nanoTime() - startNanos >= Duration.ofSeconds(10).toNanos();
+    if (!mayBeUnavailable || !health.equals("the ledger is unavailable\n")) {
+      assertThat(health).startsWith("degraded: workers wait ");
+    }
+    HttpRequest scrape =
+        HttpRequest.newBuilder(coordinator.getUrl().resolve("/metrics"))
+            .header("Authorization", settings.workerToken().formatHeader())
+            .build();
+    Matcher delay =
+        Pattern.compile("(?m)^crashpoint_exchanges_delay_seconds (.*)")
+            .matcher(new String(sendRequest(scrape).body(), StandardCharsets.UTF_8));
+    assertThat(delay.find()).isTrue();
+    assertThat(Double.parseDouble(delay.group(1))).isGreaterThan(4);
   }
 
   private HttpResponse<byte[]> sendRequest(HttpRequest request) throws Exception {
