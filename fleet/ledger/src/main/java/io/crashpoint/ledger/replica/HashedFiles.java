@@ -39,6 +39,7 @@ public final class HashedFiles {
   }
 
   private final Path directory;
+  private final ReplicaMachine machine;
 
   /**
    * The files whose last read failed or had another hash. The error may be transient, so only an
@@ -46,11 +47,12 @@ public final class HashedFiles {
    */
   private final Set<String> unreadableHashes = ConcurrentHashMap.newKeySet();
 
-  /** The {@link System#nanoTime} since which each thread has waited for the disk. */
+  /** The {@link ReplicaMachine#readNanos} since which each thread has waited for the disk. */
   private final Map<Thread, Long> waitStartNanos = new ConcurrentHashMap<>();
 
   /** Creates {@code directory} if necessary, and deletes what interrupted writes have left. */
-  HashedFiles(Path directory) throws IOException {
+  HashedFiles(Path directory, ReplicaMachine machine) throws IOException {
+    this.machine = machine;
     this.directory = directory;
     PrivateDirectories.createEmptyDirectory(directory.resolve(TEMPORARY_DIRECTORY));
     AtomicFiles.syncPath(directory.resolve(".."));
@@ -76,14 +78,14 @@ public final class HashedFiles {
 
   /** Returns for how long the oldest read or write in progress has waited for the disk. */
   long getStallMillis() {
-    long timeNanos = System.nanoTime();
+    long timeNanos = machine.readNanos();
     return waitStartNanos.values().stream()
         .mapToLong(startNanos -> TimeUnit.NANOSECONDS.toMillis(timeNanos - startNanos))
         .reduce(0, Math::max);
   }
 
   private void beginWait() {
-    waitStartNanos.put(Thread.currentThread(), System.nanoTime());
+    waitStartNanos.put(Thread.currentThread(), machine.readNanos());
   }
 
   private void endWait() {
@@ -120,7 +122,7 @@ public final class HashedFiles {
         throw new ContentException(
             "the content of the file " + hash + " does not have that hash", null);
       }
-      AtomicFiles.syncPath(temporaryFile);
+      machine.syncFile(temporaryFile);
       Files.move(temporaryFile, locateFile(hash), StandardCopyOption.ATOMIC_MOVE);
       unreadableHashes.remove(hash);
       AtomicFiles.syncPath(directory);
@@ -154,7 +156,7 @@ public final class HashedFiles {
     String problem;
     beginWait();
     try {
-      byte[] content = Files.readAllBytes(locateFile(hash));
+      byte[] content = machine.readFile(locateFile(hash));
       if (ArtifactTable.computeHash(content).equals(hash)) {
         unreadableHashes.remove(hash);
         return content;

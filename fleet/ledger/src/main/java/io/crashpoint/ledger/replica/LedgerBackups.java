@@ -238,7 +238,8 @@ public final class LedgerBackups {
    */
   private static Set<String> copyIntactFiles(List<Path> sources, Path directory)
       throws IOException {
-    HashedFiles files = new HashedFiles(directory.resolve(ReplicatedDatabase.FILE_DIRECTORY));
+    HashedFiles files =
+        new HashedFiles(directory.resolve(ReplicatedDatabase.FILE_DIRECTORY), ReplicaMachine.LOCAL);
     for (Path source : sources) {
       Path fileDirectory = source.resolve(ReplicatedDatabase.FILE_DIRECTORY);
       for (String hash : HashedFiles.listHashes(fileDirectory)) {

@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -33,6 +34,12 @@ public final class TestReplicas implements AutoCloseable {
 
   /** Runs before a member fetches a file. */
   volatile Runnable fetchListener = () -> {};
+
+  /** Serves each member that starts later. */
+  Supplier<ReplicaMachine> machineFactory = () -> ReplicaMachine.LOCAL;
+
+  /** The terms of all messages. */
+  final Set<Long> terms = ConcurrentHashMap.newKeySet();
 
   private final UUID clusterId = UUID.randomUUID();
   private final List<Path> directories;
@@ -73,10 +80,13 @@ public final class TestReplicas implements AutoCloseable {
         new ReplicatedDatabase(
             membership,
             directories.get(memberId),
-            message ->
-                findPeer(memberId, message.receiverId())
-                    .ifPresent(peer -> peer.receiveMessage(message)),
-            new DirectPeers(membership)));
+            message -> {
+              terms.add(message.term());
+              findPeer(memberId, message.receiverId())
+                  .ifPresent(peer -> peer.receiveMessage(message));
+            },
+            new DirectPeers(membership),
+            machineFactory.get()));
   }
 
   void stopMember(int memberId) {
