@@ -55,5 +55,5 @@ Wrong guess: that the last merge's 14 s were the library's list of sites. That t
 
 - A slow task holds back the lines of all later ones. Only the first million runs are listed, so that costs at most what the whole download did, and nothing in a larger night.
 - Every merge reads and writes the whole state: 1.2 kB for each finding, and 0.4 kB of progress. With 5,000 findings it took 1.3 CPU seconds, and 3.5 s with its transfers on the shared cores.
-  A violation at the deadline needs three merges. The state would have to be [split by finding](bugs/many-findings-exceed-merge-result.md).
+  A violation at the deadline needs three merges. The state would have to be split by finding.
 - Most of the remaining last merge groups the findings, which each report does again.

@@ -15,4 +15,4 @@ Each file was one request and one value of the ledger.
 ## Fix
 
 A larger file is stored as parts of 32 MiB, which the coordinator joins under the hash of their content, and streams to readers.
-The limit of 32 MiB for a merge's result remains. Storing its state as a file would keep one copy for every merge.
+A [large merge result](many-findings-exceed-merge-result.md) has parts too.

@@ -1,18 +1,25 @@
-# A campaign with about 25,000 findings fails on a fleet
+# A campaign with about 20,000 findings fails on a fleet
 
-- State: open
+- State: fixed
 - Found by: the project's own list of limits
-- Test: `SpoolTest.failsMergeWithStateOfManyFindingsBecauseOfOpenBug`
+- Test: `FleetTest.mergesStateBeyondSizeOfOneCompletion`, `LargeMergeTest`
 
 ## Symptom
 
-By calculation, its merge fails, and the campaign stops as `failed`. No real campaign has reached that size.
+By calculation, its merge failed, and the campaign stopped as `failed`. No real campaign has reached that size.
 
 ## Cause
 
-A merge's result holds every finding's cause, and may have at most 32 MiB.
-With 5,000 [copied findings of Ratis](../incremental-download.md), it had 1.6 kB for each, so that library reaches the limit near 20,000. The last merge omits the state, and is no longer the largest.
+A merge's result holds every finding's cause, and was one completion of at most 32 MiB.
+With 5,000 [copied findings of Ratis](../incremental-download.md), it had 1.6 kB for each, so that library reached the limit near 20,000.
 
 ## Fix
 
-None yet. Storing the state as a file, like [other large values](fleet-refuses-large-file.md), would keep one copy for every merge. The state would have to be split by finding.
+The executor uploads a result of over 16 MiB as artifacts, and its completion only names them. The transaction that applies the result deletes them, so no campaign keeps a copy for every merge.
+The test stores 50,000 findings, or 80 MB, on three replicas. Storing only the state as a file would have left the progress and the outcome, which reach the same limit near 40,000.
+
+A coordinator still decodes the whole result. If its heap is less than eight times as large, it fails the merge and names the heap that it needs.
+
+## Cost
+
+Each merge still reads and writes the whole state, and its transaction delays the other workers. Smaller results are unchanged.

@@ -3,9 +3,13 @@ package io.crashpoint.ledger;
 import io.crashpoint.ledger.database.Database;
 import io.crashpoint.ledger.database.GroupCommit;
 import io.crashpoint.ledger.database.Transaction;
+import io.crashpoint.ledger.message.Codec;
+import io.crashpoint.ledger.message.Completion;
+import io.crashpoint.task.MergeResult;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.sql.SQLException;
@@ -31,6 +35,10 @@ public final class ArtifactTable {
   private static final int ROW_BYTES = 1 << 10;
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  /** A coordinator's heap must exceed a merge result by this factor, since it holds copies. */
+  private static final int MERGE_HEAP_FACTOR = 8;
+
   private static final String NO_CAMPAIGN_ID = "";
   private static final String RETAIN_STATEMENT =
       "INSERT INTO campaign_artifact SELECT id, ? FROM campaign WHERE id = ? ON CONFLICT (campaign_id, hash) DO UPDATE SET hash = excluded.hash";
@@ -209,6 +217,48 @@ public final class ArtifactTable {
   static int retainArtifact(Transaction transaction, String campaignId, String hash)
       throws SQLException {
     return transaction.executeUpdate(RETAIN_STATEMENT, hash, campaignId);
+  }
+
+  /**
+   * Returns the merge result in {@link Completion#mergePartHashes}. Throws {@link
+   * IllegalArgumentException} if a part is missing, or if the result is malformed or too large.
+   */
+  static MergeResult readMergeParts(Transaction transaction, List<String> hashes)
+      throws SQLException {
+    long maxBytes = (long) hashes.size() * Completion.MERGE_PART_BYTES;
+    long requiredHeapBytes = MERGE_HEAP_FACTOR * (maxBytes - Completion.MERGE_PART_BYTES);
+    if (requiredHeapBytes > Runtime.getRuntime().maxMemory() || maxBytes >= Integer.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "its result has up to %s MiB; give each coordinator a heap of over %s MiB"
+              .formatted(maxBytes >> 20, requiredHeapBytes >> 20));
+    }
+    ByteBuffer encoded = ByteBuffer.allocate((int) maxBytes);
+    for (String hash : hashes) {
+      encoded.put(
+          findArtifact(transaction, hash)
+              .filter(part -> part.length <= Completion.MERGE_PART_BYTES)
+              .orElseThrow(
+                  () -> new IllegalArgumentException("the ledger lacks its part " + hash)));
+    }
+    // The decoder ignores the bytes after the value.
+    MergeResult merge = Codec.decodeValue(encoded.array(), MergeResult.class);
+    try {
+      Completion.checkMerge(merge);
+    } catch (NullPointerException exception) {
+      throw new IllegalArgumentException("malformed MergeResult: " + exception, exception);
+    }
+    return merge;
+  }
+
+  /** Deletes the artifacts {@code hashes} of one campaign, except those that another retains. */
+  static void deleteArtifacts(Transaction transaction, String campaignId, List<String> hashes)
+      throws SQLException {
+    transaction.executeBatch(
+        "DELETE FROM campaign_artifact WHERE campaign_id = ? AND hash = ?",
+        hashes.stream().map(hash -> new Object[] {campaignId, hash}).toList());
+    transaction.executeBatch(
+        "DELETE FROM artifact WHERE hash = ? AND NOT EXISTS (SELECT 1 FROM campaign_artifact WHERE hash = artifact.hash)",
+        hashes.stream().map(hash -> new Object[] {hash}).toList());
   }
 
   public Optional<byte[]> findArtifact(String hash) {

@@ -178,10 +178,23 @@ final class RequestRecorder {
       // The later attempt makes these runs and further ones, which this result would displace.
       return CompletionOutcome.IGNORED;
     }
+    MergeResult merge = completion.merge();
+    if (!completion.mergePartHashes().isEmpty()) {
+      try {
+        merge = takeMergeParts(completion);
+      } catch (IllegalArgumentException exception) {
+        return recordFailure(
+            task,
+            workerId,
+            completion.lease(),
+            new Completion.Failure(
+                Completion.Cause.TASK, String.valueOf(exception.getMessage()), ""));
+      }
+    }
     getCampaign(task).schedule.faultNumbersByWorker.clear();
     openTasks.remove(task.key);
     if (result == null) {
-      merges.put(task, Objects.requireNonNull(completion.merge()));
+      merges.put(task, Objects.requireNonNull(merge));
     } else {
       // A stopped result with an error may lack a run that was abandoned at the deadline.
       TaskTable.State state =
@@ -195,6 +208,14 @@ final class RequestRecorder {
           new FinishedTask(task.key, state, result.digest(), result.stopped(), task.input));
     }
     return CompletionOutcome.STORED;
+  }
+
+  /** Deletes the parts, since a campaign would otherwise keep the state of every merge. */
+  private MergeResult takeMergeParts(Completion completion) throws SQLException {
+    MergeResult merge = ArtifactTable.readMergeParts(transaction, completion.mergePartHashes());
+    ArtifactTable.deleteArtifacts(
+        transaction, completion.lease().campaignId(), completion.mergePartHashes());
+    return merge;
   }
 
   private CompletionOutcome recordFailure(

@@ -145,6 +145,16 @@ final class FleetTest {
         .containsPattern("\tEXCHANGE\t\\d+\t1\t[01]\t\\d+\ttrue\n");
   }
 
+  /** With the findings of Ratis, a state of this size has about 35,000. */
+  @Test
+  void mergesStateBeyondSizeOfOneCompletion() throws Exception {
+    startWorker(1, Duration.ofMinutes(1));
+    String id =
+        host.submitCampaign(
+            SyntheticCampaign.createSubmission("large", List.of("0", "0"), null, null));
+    assertThat(readOutcomes(id)).containsExactlyInAnyOrder("0", "1");
+  }
+
   @Test
   void reportsCauseOfFailingMerge() throws Exception {
     startWorker(1, Duration.ofMinutes(1));

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
  */
 public final class SyntheticCampaign implements TaskRunner.Factory {
   private static final int MAX_TRIMMED_MIB = 300;
+  private static final int LARGE_STATE_BYTES = 40 << 20;
   private static final List<ByteBuffer> LIVE_BUFFERS = new ArrayList<>();
 
   static Submission createSubmission(
@@ -128,6 +130,14 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     }
   }
 
+  private static byte[] removePadding(byte[] state) {
+    int length = state.length;
+    while (length > 0 && state[length - 1] == 0) {
+      length--;
+    }
+    return Arrays.copyOf(state, length);
+  }
+
   static byte[] encodeText(String text) {
     return text.getBytes(StandardCharsets.UTF_8);
   }
@@ -160,7 +170,10 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
     }
   }
 
-  /** {@code specification} is the input of the series, "throw" for merges that fail, or empty. */
+  /**
+   * {@code specification} is the input of the series, "throw" for merges that fail, "large" for a
+   * padded state, or empty.
+   */
   @Override
   public TaskRunner openCampaign(byte[] specification, ArtifactStore artifacts) {
     return new TaskRunner() {
@@ -217,7 +230,8 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
         if (decodeText(specification).equals("throw")) {
           throw new IllegalStateException("a merge's exception");
         }
-        StringBuilder lines = new StringBuilder(decodeText(input.state()));
+        boolean large = decodeText(specification).equals("large");
+        StringBuilder lines = new StringBuilder(decodeText(removePadding(input.state())));
         for (TaskOutcome outcome : input.outcomes()) {
           lines
               .append(outcome.task().id())
@@ -239,9 +253,9 @@ public final class SyntheticCampaign implements TaskRunner.Factory {
                   new TreeMap<>(Map.of("report.html", hash, "findings/a b.yaml", hash)));
         }
         return new MergeResult(
-            state,
+            large ? Arrays.copyOf(state, LARGE_STATE_BYTES) : state,
             List.of(),
-            specification.length == 0 ? null : specification,
+            specification.length == 0 || large ? null : specification,
             false,
             createProgress(lines.toString().lines().count()),
             outcome);

@@ -7,17 +7,23 @@ import io.crashpoint.task.ListedTask;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskResult;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How an attempt ended. Exactly one of {@code result}, {@code merge} and {@code failure} is set.
+ * How an attempt ended. Exactly one of {@code result}, {@code merge}, {@code mergePartHashes} and
+ * {@code failure} is set.
  *
  * @param cpuMillis the attempt's CPU time; a spool file of release 0.4.0 lacks it
  * @param uploadedHashes the artifacts of its campaign that its result or merge may name, and that
  *     the ledger has acknowledged during the attempt
+ * @param mergePartHashes the artifacts that hold an encoded merge result which is too large for a
+ *     request, in order. The ledger deletes them, so they are not among {@code uploadedHashes}.
  */
 public record Completion(
     Lease lease,
@@ -25,7 +31,11 @@ public record Completion(
     @Nullable MergeResult merge,
     @Nullable Failure failure,
     long cpuMillis,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> uploadedHashes) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> uploadedHashes,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> mergePartHashes) {
+  /** The size of each of {@code mergePartHashes} but the last, and of the largest whole merge. */
+  public static final int MERGE_PART_BYTES = 16 << 20;
+
   /** What ended an attempt without a result. */
   public enum Cause {
     /** The task, as far as the worker can tell. */
@@ -51,8 +61,10 @@ public record Completion(
    * A malformed completion would fail the transaction that it shares with those of other workers.
    */
   public Completion {
-    if (Stream.of(result, merge, failure).filter(Objects::nonNull).count() != 1
-        || (lease.getKey().isMerge() ? result != null : merge != null)) {
+    mergePartHashes = mergePartHashes.stream().map(Transaction::sanitizeText).toList();
+    boolean hasParts = !mergePartHashes.isEmpty();
+    if (Stream.of(result, merge, failure).filter(Objects::nonNull).count() != (hasParts ? 0 : 1)
+        || (lease.getKey().isMerge() ? result != null : merge != null || hasParts)) {
       throw new IllegalArgumentException(
           lease.getKey() + " needs either a result of its kind or a failure");
     }
@@ -72,15 +84,36 @@ public record Completion(
       @Nullable TaskResult result,
       @Nullable MergeResult merge,
       @Nullable Failure failure) {
-    this(lease, result, merge, failure, 0, List.of());
+    this(lease, result, merge, failure, 0, List.of(), List.of());
   }
 
   public Completion withCpuMillis(long millis) {
-    return new Completion(lease, result, merge, failure, millis, uploadedHashes);
+    return new Completion(lease, result, merge, failure, millis, uploadedHashes, mergePartHashes);
   }
 
   public Completion withUploadedHashes(List<String> hashes) {
-    return new Completion(lease, result, merge, failure, cpuMillis, hashes);
+    return new Completion(lease, result, merge, failure, cpuMillis, hashes, mergePartHashes);
+  }
+
+  /** Stores one part of a merge result as an artifact of its campaign, and returns the hash. */
+  public interface PartWriter {
+    String writePart(byte[] part) throws IOException;
+  }
+
+  /** Passes a {@code merge} of over {@link #MERGE_PART_BYTES} to {@code writer}. */
+  public static Completion createMerge(Lease lease, MergeResult merge, PartWriter writer)
+      throws IOException {
+    byte[] encoded = Codec.encodeValue(merge);
+    if (encoded.length <= MERGE_PART_BYTES) {
+      return new Completion(lease, null, merge, null);
+    }
+    List<String> hashes = new ArrayList<>();
+    for (int start = 0; start < encoded.length; ) {
+      int end = start + Math.min(MERGE_PART_BYTES, encoded.length - start);
+      hashes.add(writer.writePart(Arrays.copyOfRange(encoded, start, end)));
+      start = end;
+    }
+    return new Completion(lease, null, null, null, 0, List.of(), hashes);
   }
 
   public static Completion createFailure(Lease lease, String message, String lastStep) {

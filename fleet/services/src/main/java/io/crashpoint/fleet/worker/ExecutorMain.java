@@ -204,11 +204,10 @@ public final class ExecutorMain {
         startStep("");
         completion =
             lease.getKey().isMerge()
-                ? new Completion(
+                ? Completion.createMerge(
                     lease,
-                    null,
                     runner.mergeOutcomes(campaign.readMergeInput(lease.task().id())),
-                    null)
+                    campaign::uploadContent)
                 : new Completion(lease, runner.runTask(lease.task(), this), null, null);
         completion = completion.withUploadedHashes(List.copyOf(uploadedHashes));
       } catch (IOException
@@ -353,14 +352,16 @@ public final class ExecutorMain {
 
     @Override
     public String writeArtifact(byte[] content) throws IOException {
-      String hash =
-          new String(
-              callWorker(ExecutorMessage.Operation.WRITE_ARTIFACT, content),
-              StandardCharsets.UTF_8);
+      String hash = uploadContent(content);
       executions.values().stream()
           .filter(execution -> execution.lease.campaignId().equals(id))
           .forEach(execution -> execution.uploadedHashes.add(hash));
       return hash;
+    }
+
+    String uploadContent(byte[] content) throws IOException {
+      return new String(
+          callWorker(ExecutorMessage.Operation.WRITE_ARTIFACT, content), StandardCharsets.UTF_8);
     }
 
     @Override

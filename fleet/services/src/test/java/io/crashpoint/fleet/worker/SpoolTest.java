@@ -5,16 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.fleet.protocol.CoordinatorClient;
 import io.crashpoint.ledger.message.Completion;
 import io.crashpoint.ledger.message.Lease;
-import io.crashpoint.ledger.message.TaskKey;
-import io.crashpoint.task.CampaignProgress;
-import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Task;
 import io.crashpoint.task.TaskResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -56,23 +52,6 @@ final class SpoolTest {
     spool.addTask(createTask(0, CoordinatorClient.MAX_REQUEST_BYTES / 2));
     assertThat(spool.listTasks().get(0).completion().failure().message())
         .contains("accepts at most");
-  }
-
-  /** Once the bug is fixed, the merge must be kept. */
-  @Test
-  void failsMergeWithStateOfManyFindingsBecauseOfOpenBug() throws IOException {
-    Lease lease = new Lease("0123456789ab", new Task(TaskKey.FIRST_MERGE_ID, new byte[0]), 1, 1);
-    MergeResult merge =
-        new MergeResult(
-            new byte[32 << 20],
-            List.of(),
-            null,
-            false,
-            new CampaignProgress(0, 0, 0, 0, 0, 0, List.of()),
-            null);
-    Spool spool = new Spool(directory);
-    spool.addTask(new ExecutedTask(new Completion(lease, null, merge, null), 0, 0, 0));
-    assertThat(spool.listTasks().get(0).completion().merge()).isNull();
   }
 
   @Test
