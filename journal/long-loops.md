@@ -53,6 +53,6 @@ The run is then inconclusive, and no pass, because its trace ends in a failure.
 
 - An endless loop with a counter of retries was `node-hung`, and is now inconclusive. No mutant has that shape. Kafka's hang K7 repeats its state.
 - An endless loop that adds to a list gets twelve times the budget, and may fill the heap first. That is an error.
-- An object in a static field of a dependency or a shared class, unless it is an atomic counter, and memory that only `Unsafe` reaches are not seen. A loop that advances only there, and outlasts the suspicion,
+- [Memory that only `Unsafe` reaches](bugs/loop-in-native-memory-is-reported-as-endless.md) is not seen. A loop that advances only there, and outlasts the suspicion,
   is still a false alarm.
 - The limit of 16 million tasks without an event is gone. The work budget bounds those.

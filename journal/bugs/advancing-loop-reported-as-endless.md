@@ -29,4 +29,4 @@ The disk's fingerprint was tried first. It hashes bulk data by the identity of i
 
 The state also includes the bytes of each direct buffer that the garbage collector owns. Any other may have been freed, so a loop that reaches one is never reported.
 The values of a dependency's static fields cannot be compared, since parallel runs change them. Each assignment of one, and each update of a static atomic counter, changes the state instead
-(`LongLoopTest.loopThatAdvancesOutsideTheComparedStateIsInconclusive`). A collection in such a field is still not seen.
+(`LongLoopTest.loopThatAdvancesOutsideTheComparedStateIsInconclusive`). The objects in such fields [were added later](loop-over-shared-object-is-reported-as-endless.md).

@@ -1,8 +1,11 @@
 package io.crashpoint.sandbox.loops;
 
+import io.crashpoint.trace.Digests;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -11,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the states at which the iterations of one thread's loops begin. A state consists of the
- * method's local variables, the node's static fields, and all objects that these reach. Only states
- * of one invocation are compared, since a caller's variables are unknown.
+ * method's local variables, the node's static fields, the static fields of dependencies that the
+ * loop has read, and all objects that these reach. Only states of one invocation are compared,
+ * since a caller's variables are unknown.
  */
 public final class LoopSampler {
   /** The finite loops that an endless one calls have many invocations. */
@@ -29,6 +33,12 @@ public final class LoopSampler {
   private static final int MAX_OBJECT_COUNT = 2_000_000;
   private static final int MAX_FULL_HASH_COUNT = 8;
 
+  /** Bounds what is compared of the dependencies, whose objects may lead to every run. */
+  private static final int MAX_SHARED_OBJECT_COUNT = 100_000;
+
+  /** A plain field suffices, since a handoff between a run's threads synchronizes them. */
+  private static boolean anyCreated;
+
   /** The samples of one loop in one invocation of its method. */
   private static final class History {
     private final Map<Long, Integer> nearHashCounts = new HashMap<>();
@@ -40,12 +50,30 @@ public final class LoopSampler {
 
   private final Supplier<List<?>> staticRoots;
   private final Map<String, Map<Integer, History>> historiesByLoop = new HashMap<>();
+  private final Set<Object> sharedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
   private int invocationCount;
   private @Nullable String loopName;
   private boolean repeating;
 
   LoopSampler(Supplier<List<?>> staticRoots) {
     this.staticRoots = staticRoots;
+    markCreated();
+  }
+
+  private static void markCreated() {
+    anyCreated = true;
+  }
+
+  /** Returns false if no loop of this JVM has been sampled, which spares most runs a lookup. */
+  public static boolean isAnyCreated() {
+    return anyCreated;
+  }
+
+  /** Adds {@code object} to the state of all later samples. */
+  public void addSharedObject(Object object) {
+    if (sharedObjects.size() < MAX_SHARED_OBJECT_COUNT) {
+      sharedObjects.add(object);
+    }
   }
 
   /** Returns the number of an invocation that starts to report its iterations. */
@@ -83,7 +111,11 @@ public final class LoopSampler {
       List<@Nullable Object> roots = new ArrayList<>(locals);
       roots.addAll(staticRoots.get());
       StateHasher hasher = new StateHasher(MAX_OBJECT_COUNT, Integer.MAX_VALUE);
-      repeating = !history.fullHashes.add(hasher.hashObjects(roots)) && !hasher.isTruncated();
+      long sharedHash =
+          new StateHasher(MAX_SHARED_OBJECT_COUNT, Integer.MAX_VALUE)
+              .hashObjects(List.copyOf(sharedObjects));
+      long fullHash = Digests.combine(hasher.hashObjects(roots), sharedHash);
+      repeating = !history.fullHashes.add(fullHash) && !hasher.isTruncated();
     }
   }
 

@@ -84,6 +84,16 @@ public final class Loops {
     return (Integer) handle;
   }
 
+  /** Makes {@code value}, from a dependency's static field, part of a sampled loop's state. */
+  public static void noteSharedRead(@Nullable Object value) {
+    if (LoopSampler.isAnyCreated() && value != null) {
+      LoopSampler sampler = Sandbox.getCurrent().findLoopSampler();
+      if (sampler != null) {
+        sampler.addSharedObject(value);
+      }
+    }
+  }
+
   /** Precedes a {@code Thread.yield} in an advancing loop, which cannot wait for a full batch. */
   public static void markAdvancing() {
     NodeProcess process = Sandbox.getCurrent().getProcess();

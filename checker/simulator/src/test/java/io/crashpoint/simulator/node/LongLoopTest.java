@@ -11,6 +11,7 @@ import io.crashpoint.simulator.fake.FakeRuns;
 import io.crashpoint.simulator.fake.FakeTarget;
 import io.crashpoint.simulator.fake.LoopingLibrary;
 import io.crashpoint.simulator.fake.SharedCounts;
+import io.crashpoint.simulator.fake.SharedStateLibrary;
 import io.crashpoint.simulator.fake.prometheus.OwnCursor;
 import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.target.ForwardingTarget;
@@ -101,12 +102,40 @@ class LongLoopTest {
         .isEqualTo(Rule.NODE_HUNG);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"countInSharedArray", "countInSharedSingleton", "countInSharedQueue"})
+  void loopThatAdvancesInASharedObjectIsInconclusive(String program) {
+    RunOutcome outcome = runWithSharedClass(SharedStateLibrary.class, program);
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void loopThatOnlyReadsASharedObjectIsHung() {
+    assertThat(
+            runWithSharedClass(SharedStateLibrary.class, "awaitSharedElement").violation().rule())
+        .isEqualTo(Rule.NODE_HUNG);
+  }
+
+  /** See journal/bugs/loop-in-native-memory-is-reported-as-endless.md. */
+  @Test
+  void finiteLoopInNativeMemoryIsHungBecauseOfOpenBug() {
+    assertThat(
+            runWithSharedClass(SharedStateLibrary.class, "countInNativeMemory").violation().rule())
+        .isEqualTo(Rule.NODE_HUNG);
+  }
+
   private static RunOutcome runWithSharedClass(String program) {
+    return runWithSharedClass(LoopingLibrary.class, program);
+  }
+
+  private static RunOutcome runWithSharedClass(Class<?> library, String program) {
     LoadedTarget target =
         FakeRuns.loadTarget(
             "threads=executors\nsharedClasses=" + SharedCounts.class.getName(),
-            List.of(LoopingLibrary.class, SharedCounts.class, OwnCursor.class));
-    FakeTarget adapter = new FakeTarget(environment -> callProgram(target, program, environment));
+            List.of(library, SharedCounts.class, OwnCursor.class));
+    FakeTarget adapter =
+        new FakeTarget(environment -> callProgram(target, library, program, environment));
 
     return Simulation.runScenario(
         target.withTarget(adapter),
@@ -246,10 +275,15 @@ class LongLoopTest {
 
   private static void callProgram(
       LoadedTarget target, String program, NodeEnvironment environment) {
+    callProgram(target, LoopingLibrary.class, program, environment);
+  }
+
+  private static void callProgram(
+      LoadedTarget target, Class<?> library, String program, NodeEnvironment environment) {
     try {
       target
           .getClassLoader()
-          .loadClass(LoopingLibrary.class.getName())
+          .loadClass(library.getName())
           .getMethod(program, Path.class)
           .invoke(null, environment.getDataDirectory());
     } catch (ReflectiveOperationException exception) {
