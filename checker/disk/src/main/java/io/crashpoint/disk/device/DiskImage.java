@@ -47,6 +47,19 @@ public final class DiskImage {
     return true;
   }
 
+  /**
+   * Like {@link #matches}, but only for the modification times and inode numbers, which no hash of
+   * an image includes. It is valid between runs.
+   */
+  public boolean matchesAttributes(ReadSet readSet) {
+    return readSet.getObservations().stream()
+        .filter(
+            observation ->
+                observation instanceof Observation.ModificationTime
+                    || observation instanceof Observation.InodeNumber)
+        .allMatch(observation -> observation.matches(state));
+  }
+
   /** Returns the regular files, sorted by path. */
   public List<FileSummary> listFiles() {
     return state.listFiles();

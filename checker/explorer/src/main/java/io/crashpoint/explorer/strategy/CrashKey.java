@@ -1,6 +1,5 @@
 package io.crashpoint.explorer.strategy;
 
-import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.simulator.application.WorkloadObligation;
@@ -12,7 +11,13 @@ import java.util.List;
 
 /** All that the recovery after a crash, and its check, depend on. */
 record CrashKey(Disk disk, Promises promises) {
-  record Disk(FaultKind kind, long fingerprint) {}
+  /**
+   * A disk of one node in one run.
+   *
+   * @param variantIndex separates the disks of one fingerprint that differ in a modification time
+   *     or an inode number which their recovery reads
+   */
+  record Disk(FaultKind kind, long fingerprint, int variantIndex) {}
 
   record Promises(
       int node,
@@ -44,9 +49,5 @@ record CrashKey(Disk disk, Promises promises) {
           point.nextSetup().replicas(),
           groups);
     }
-  }
-
-  static CrashKey create(FaultKind kind, DiskImage image, CapturedCrashPoint point) {
-    return new CrashKey(new Disk(kind, image.getFingerprint()), Promises.create(point));
   }
 }

@@ -11,6 +11,7 @@ import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.explorer.SharedRecoveries.Recovery;
 import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.model.Violation;
+import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.application.WorkloadProblem;
@@ -21,6 +22,8 @@ import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.finding.FindingId;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
+import io.crashpoint.triage.probe.OptionalTrial;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -29,19 +32,42 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a node's recovery alone after the crashes of one run of a sweep. Each disk is recovered
  * once, and each crash is judged by its own promises.
  */
 final class CrashRecoverer {
-  private record NodeDisk(int node, CrashKey.Disk disk) {}
+  private record NodeDisk(int node, FaultKind kind, long fingerprint) {}
+
+  /** The disk of {@code crash}, which stands for all that are equal in what its recovery reads. */
+  private final class Variant {
+    final ProbedCrash crash;
+    private @Nullable Recovery recovery;
+
+    Variant(ProbedCrash crash) {
+      this.crash = crash;
+    }
+
+    Recovery getRecovery() {
+      if (recovery == null) {
+        recovery = findRecovery(crash);
+      }
+      return recovery;
+    }
+
+    boolean matchesImage(DiskImage image) {
+      return OptionalTrial.runTrial(() -> image.matchesAttributes(getRecovery().readSet()))
+          .orElse(false);
+    }
+  }
 
   private final Scenario scenario;
   private final long runHash;
   private final SharedRecoveries sharedRecoveries;
   private final Consumer<ProbedCrash> probeListener;
-  private final Map<NodeDisk, Recovery> recoveriesByDisk = new HashMap<>();
+  private final Map<NodeDisk, List<Variant>> variantsByDisk = new HashMap<>();
   private long recoveryCount;
 
   /**
@@ -59,8 +85,27 @@ final class CrashRecoverer {
     this.probeListener = probeListener;
   }
 
+  /** Recovers an earlier disk of the same fingerprint, to learn which attributes matter. */
   CrashKey createKey(ProbedCrash crash) {
-    return CrashKey.create(crash.effect().kind(), createImage(crash), crash.crashPoint());
+    DiskImage image = createImage(crash);
+    FaultKind kind = crash.effect().kind();
+    List<Variant> variants = getVariants(crash, kind, image.getFingerprint());
+    int index = 0;
+    while (index < variants.size() && !variants.get(index).matchesImage(image)) {
+      index++;
+    }
+    if (index == variants.size()) {
+      variants.add(new Variant(crash));
+    }
+    return new CrashKey(
+        new CrashKey.Disk(kind, image.getFingerprint(), index),
+        CrashKey.Promises.create(crash.crashPoint()));
+  }
+
+  private List<Variant> getVariants(ProbedCrash crash, FaultKind kind, long fingerprint) {
+    return variantsByDisk.computeIfAbsent(
+        new NodeDisk(crash.crashPoint().address().node(), kind, fingerprint),
+        disk -> new ArrayList<>());
   }
 
   RecoveredCrash recoverCrash(ProbedCrash crash) {
@@ -70,9 +115,9 @@ final class CrashRecoverer {
   /** {@code key} is the result of {@link #createKey} for {@code crash}. */
   RecoveredCrash recoverCrash(ProbedCrash crash, CrashKey key) {
     CapturedCrashPoint point = crash.crashPoint();
+    CrashKey.Disk disk = key.disk();
     Recovery recovery =
-        recoveriesByDisk.computeIfAbsent(
-            new NodeDisk(point.address().node(), key.disk()), disk -> findRecovery(crash));
+        getVariants(crash, disk.kind(), disk.fingerprint()).get(disk.variantIndex()).getRecovery();
     String symptomId = findSymptom(point, recovery);
     Set<Long> lostEffectHashes =
         symptomId.isEmpty()
@@ -135,7 +180,12 @@ final class CrashRecoverer {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
       long failureHash = hashText(failure.kind() + " " + recovery.failureSite());
       return new Recovery(
-          null, Digests.combine(failureHash, damageHash), 0, Set.of(), recovery.workload());
+          null,
+          Digests.combine(failureHash, damageHash),
+          0,
+          Set.of(),
+          recovery.workload(),
+          recovery.readSet());
     }
     DiskState finalDisk = recovery.points().get(recovery.points().size() - 1).disk();
     return new Recovery(
@@ -143,7 +193,8 @@ final class CrashRecoverer {
         Digests.combine(hashText(state.toString()), damageHash),
         hashContent(finalDisk),
         hashTraits(recovery.points(), finalDisk),
-        recovery.workload());
+        recovery.workload(),
+        recovery.readSet());
   }
 
   private long hashContent(DiskState disk) {

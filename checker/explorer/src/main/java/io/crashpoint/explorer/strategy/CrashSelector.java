@@ -81,10 +81,15 @@ final class CrashSelector {
     IdentityHashMap<ProbedCrash, StateKey> unconditional = new IdentityHashMap<>();
     List<RecoveredCrash> recovered = new ArrayList<>();
     for (ProbedCrash crash : crashes) {
-      CrashKey key = recoverer.createKey(crash);
-      StateKey runKey = keys.add(key) ? StateKey.NONE : CorpusCandidate.SINGLE_CRASH;
+      // A key may cost a recovery.
+      CrashKey key =
+          hasSecondCrashes || (isComparable(crash.crashPoint()) && cost < MAX_COST)
+              ? recoverer.createKey(crash)
+              : null;
+      StateKey runKey = key == null || keys.add(key) ? StateKey.NONE : CorpusCandidate.SINGLE_CRASH;
       omitted.put(crash, runKey);
-      boolean comparable = isComparable(crash.crashPoint()) && addRecovery(crash, key, recovered);
+      boolean comparable =
+          key != null && isComparable(crash.crashPoint()) && addRecovery(crash, key, recovered);
       if (!comparable || audited.test(crash)) {
         unconditional.put(crash, runKey);
       }

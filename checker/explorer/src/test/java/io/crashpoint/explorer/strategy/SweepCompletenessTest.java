@@ -29,9 +29,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SweepCompletenessTest {
   private static final String SWEEP = "sweep: {nodes: B}\nsteps: [{elect: A}, {write: 3}]\n";
@@ -154,6 +157,42 @@ class SweepCompletenessTest {
         .map(task -> executor.executeRun(task, new SearchState()).violation())
         .anyMatch(
             violation -> violation != null && violation.message().contains("late is incomplete"));
+  }
+
+  /** The audit draws one of the skipped crashes, so a single seed can find the bug by chance. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void secondCrashReachesADiskThatDiffersOnlyInAModificationTime(long seed) {
+    RunExecutor executor =
+        createExecutor(
+            TestTargets.addStartHook(SweepCompletenessTest::checkAndChangeTime),
+            "sweep: {nodes: B, phase: follower, recovery: true}\nsteps: [{elect: A}, {write: 1}]");
+    Schedule crashed = Schedule.createFresh(0, seed).withFault(listFaults(executor).get(0), null);
+
+    RunResult result = executor.executeRun(new RunTask(1, crashed, 1), new SearchState());
+
+    assertThat(result.verdict()).isEqualTo(Verdict.PASS);
+    assertThat(result.corpusCandidates())
+        .filteredOn(candidate -> candidate.fault().effect().kind().isCrash())
+        .map(candidate -> new RunTask(2, crashed.withFault(candidate.fault(), null), 1))
+        .map(task -> executor.executeRun(task, new SearchState()).violation())
+        .anyMatch(violation -> violation != null && violation.message().contains("has changed"));
+  }
+
+  /** At one call of a restart, `stamp` has a modification time that the next start refuses. */
+  private static void checkAndChangeTime(Path directory) throws IOException {
+    Path file = directory.resolve("stamp");
+    FileTime expectedTime = FileTime.fromMillis(1_000);
+    if (!Files.exists(file)) {
+      TestTargets.syncPath(Files.setLastModifiedTime(Files.createFile(file), expectedTime));
+      TestTargets.syncPath(directory);
+    } else if (Files.getLastModifiedTime(file).equals(expectedTime)) {
+      TestTargets.syncPath(file);
+      TestTargets.syncPath(Files.setLastModifiedTime(file, FileTime.fromMillis(2_000)));
+      Files.setLastModifiedTime(file, expectedTime);
+    } else {
+      throw new IOException("the modification time of stamp has changed");
+    }
   }
 
   private static void scheduleLateWrite(NodeEnvironment environment) {
