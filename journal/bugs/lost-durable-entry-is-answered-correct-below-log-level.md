@@ -1,18 +1,25 @@
 # Below claim level LOG, the loss of a durable but unacknowledged entry is answered "correct"
 
-- State: open
+- State: fixed
 - Found by: a review of the read-back rules
-- Test: `ReadBackBelowLogTest.lossOfAnUnacknowledgedDurableEntryIsCorrectBecauseOfOpenBug`
+- Test: `ReadBackBelowLogTest.lossOfAnUnacknowledgedDurableEntryIsUnknown`, `ClaimLevelAgreementIT`
 
 ## Symptom
 
 A follower reports an entry as durable, crashes before it acknowledges the entry, and recovers without it.
-Level `LOG` answers that its data is incorrect. For the same trace, the levels from `STATE_MACHINE` to `MESSAGES` answer "correct", although they cannot decide it.
+Level `LOG` answers that its data is incorrect. For the same trace, the levels from `STATE_MACHINE` to `MESSAGES` answered "correct", although they cannot decide it.
+Below `MESSAGES` that was so for acknowledged entries too. [The comparison of the levels](../claim-level-agreement.md) has the counts.
 
 ## Cause
 
-Only level `LOG` reads durability notices. `ReadBackRules` bounds a history's end by what the node acknowledged, or applied as a leader, and this entry is neither.
+Only level `LOG` reads durability notices. `ReadBackRules` compared a history's end with lower bounds alone, and took the lack of a broken bound for a correct answer.
+
+A sweep had the same mistake three more times: its row ignored an unknown answer after a second crash, that of every group of a host but the last, and the loss of an install.
 
 ## Fix
 
-None yet. At those levels, the trace equals that of a correct library that crashed before its sync, so the answer can be "unknown" but not "incorrect". Level `LOG` finds the loss.
+The model keeps an upper bound on what each node can have appended, `LogBound`, and answers "correct" only for a history that reaches it.
+A row of a sweep combines the answers of all its recoveries. It is unknown if a power loss loses an install that a kill at the same call keeps.
+
+Taking every received chunk for a possible install was rejected: each old history of the deciding case would have been unknown.
+No level below `MESSAGES` can bound the entries without a command or voters that a leader adds by itself, such as a confirmation of a repaired node. Their loss can still be answered "correct".

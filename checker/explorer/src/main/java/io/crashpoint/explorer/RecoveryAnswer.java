@@ -32,4 +32,13 @@ public record RecoveryAnswer(
    */
   public static final RecoveryAnswer WORKLOAD_UNCHECKED =
       new RecoveryAnswer(Answer.UNKNOWN, Answer.UNKNOWN, false, "unknown (workload unchecked)");
+
+  /** Returns this answer with those for a further recovery of its run. */
+  public RecoveryAnswer combineAnswers(Answer otherData, Answer otherVoters) {
+    return new RecoveryAnswer(
+        data.combineWith(otherData),
+        voters.combineWith(otherVoters),
+        installedHistory,
+        configuration);
+  }
 }

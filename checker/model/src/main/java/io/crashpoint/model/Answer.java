@@ -4,5 +4,10 @@ package io.crashpoint.model;
 public enum Answer {
   CORRECT,
   INCORRECT,
-  UNKNOWN
+  UNKNOWN;
+
+  /** Returns the answer for two recoveries together. */
+  public Answer combineWith(Answer other) {
+    return this == INCORRECT || other == CORRECT ? this : other;
+  }
 }

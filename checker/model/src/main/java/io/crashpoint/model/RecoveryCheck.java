@@ -19,4 +19,14 @@ public record RecoveryCheck(
   /** The judgement at a claim level without a read-back. */
   public static final RecoveryCheck UNREPORTED =
       new RecoveryCheck(null, Answer.UNKNOWN, Answer.UNKNOWN, false, 0);
+
+  /** Returns this check with the answers for its replica and that of {@code other} together. */
+  public RecoveryCheck combineAnswers(RecoveryCheck other) {
+    return new RecoveryCheck(
+        violation,
+        data.combineWith(other.data),
+        voters.combineWith(other.voters),
+        installedHistory,
+        shape);
+  }
 }

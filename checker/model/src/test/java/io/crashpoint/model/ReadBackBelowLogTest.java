@@ -2,6 +2,7 @@ package io.crashpoint.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.trace.ClaimLevel;
 import io.crashpoint.trace.Configuration;
@@ -19,6 +20,8 @@ import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leads term 3, and has applied the commands 1 to 4 at those indexes. B then recovers. */
 class ReadBackBelowLogTest {
@@ -149,7 +152,7 @@ class ReadBackBelowLogTest {
 
   /** Uses its own trace: B reports index 2 as durable, sends no acknowledgement, and loses it. */
   @Test
-  void lossOfAnUnacknowledgedDurableEntryIsCorrectBecauseOfOpenBug() {
+  void lossOfAnUnacknowledgedDurableEntryIsUnknown() {
     Script script = Script.createCluster().proposeCommand(A).receiveEntries(A, B).syncLog(B);
     script.crashNode(B).startNode(B);
     Script recovered = new Script(script).recoverNode(B, 1);
@@ -158,11 +161,57 @@ class ReadBackBelowLogTest {
     assertThat(checkRecoveryAtLevel(script, ClaimLevel.LOG, state).data())
         .isEqualTo(Answer.INCORRECT);
     for (ClaimLevel level : EnumSet.range(ClaimLevel.STATE_MACHINE, ClaimLevel.MESSAGES)) {
-      // The right answer is UNKNOWN.
       assertThat(checkRecoveryAtLevel(script, level, state).data())
           .as("data at level %s", level)
-          .isEqualTo(Answer.CORRECT);
+          .isEqualTo(Answer.UNKNOWN);
     }
+  }
+
+  @Test
+  void rejectedConfigurationDoesNotCondemnTheSavedCommandAtItsIndex() {
+    RecoveryObligation beforeRejection = validator.captureObligation(B);
+    recordEvent(A, new Event.ConfigurationApplied(3, ABANDONED_VOTERS));
+
+    assertThat(validator.getFirstViolation().cause()).isEqualTo("configuration-replaces-command");
+    assertThat(
+            validator
+                .checkRecovery(
+                    beforeRejection,
+                    createState(2, 3, states.get(2), VOTERS, new LogEntry(3, 3, 3, null)))
+                .violation())
+        .isNull();
+  }
+
+  /** B's recovery as the only voter appends and commits an entry where the run later saved one. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterHistoryBindsAnOnlyVoterIfAnEarlierLeaderCanCountItsAcknowledgement(
+      boolean acknowledged) {
+    if (acknowledged) {
+      recordEvent(
+          B, new Event.MessageSent(1, A, new Message(Message.Kind.APPEND_RESPONSE, 3, 6, 3, true)));
+    }
+    recordEvent(
+        B,
+        new Event.MessageReceived(
+            2, 2, new Message(Message.Kind.HEARTBEAT_RESPONSE, 4, 0, 0, false)));
+    Configuration onlyVoter = new Configuration(NodeSet.createSingleton(B), 0, 0);
+    recordEvent(A, new Event.ConfigurationApplied(5, onlyVoter));
+    RecoveryObligation obligation = validator.captureObligation(B);
+    long savedIndex = validator.getSavedIndex();
+    long digest = Digests.extendState(states.get(4).digest(), UNSAVED_COMMAND);
+    recordEvent(A, new Event.Applied(6, UNSAVED_COMMAND, digest));
+    RecoveredState state =
+        createState(
+            4,
+            6,
+            states.get(4),
+            onlyVoter,
+            new LogEntry(5, 3, 0, onlyVoter),
+            new LogEntry(6, 5, 0, null));
+
+    assertThat(validator.checkProbedRecovery(savedIndex, obligation, state).violation() != null)
+        .isEqualTo(acknowledged);
   }
 
   @Test
@@ -190,21 +239,30 @@ class ReadBackBelowLogTest {
       StateDigest state,
       Configuration voters,
       LogEntry... entries) {
-    LogEntry last =
-        entries.length == 0 ? new LogEntry(snapshotIndex, 3, 0, null) : entries[entries.length - 1];
     return validator.checkRecovery(
         validator.captureObligation(B),
-        new RecoveredState(
-            3,
-            NodeSet.NO_NODE,
-            new SnapshotMetadata(snapshotIndex, 3, VOTERS),
-            snapshotIndex + 1,
-            List.of(entries),
-            last.index(),
-            last.term(),
-            commitIndex,
-            voters,
-            state));
+        createState(snapshotIndex, commitIndex, state, voters, entries));
+  }
+
+  private static RecoveredState createState(
+      long snapshotIndex,
+      long commitIndex,
+      StateDigest state,
+      Configuration voters,
+      LogEntry... entries) {
+    LogEntry last =
+        entries.length == 0 ? new LogEntry(snapshotIndex, 3, 0, null) : entries[entries.length - 1];
+    return new RecoveredState(
+        3,
+        NodeSet.NO_NODE,
+        new SnapshotMetadata(snapshotIndex, 3, VOTERS),
+        snapshotIndex + 1,
+        List.of(entries),
+        last.index(),
+        last.term(),
+        commitIndex,
+        voters,
+        state);
   }
 
   private static RecoveryCheck checkRecoveryAtLevel(

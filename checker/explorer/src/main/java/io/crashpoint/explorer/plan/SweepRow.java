@@ -65,14 +65,10 @@ public record SweepRow(
         address,
         runCount + other.runCount,
         violationCount + other.violationCount,
-        mergeAnswers(data, other.data),
-        mergeAnswers(voters, other.voters),
+        data.combineWith(other.data),
+        voters.combineWith(other.voters),
         mergeSets(histories, other.histories),
         mergeSets(configurations, other.configurations));
-  }
-
-  private static Answer mergeAnswers(Answer first, Answer second) {
-    return first == Answer.INCORRECT || second == Answer.CORRECT ? first : second;
   }
 
   private static SortedSet<String> mergeSets(SortedSet<String> first, SortedSet<String> second) {

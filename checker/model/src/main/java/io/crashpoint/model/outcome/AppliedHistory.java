@@ -27,7 +27,7 @@ final class AppliedHistory {
   /** The hash of the command that a client was told is saved at each index. */
   final NavigableMap<Long, Long> acknowledgedCommands = new TreeMap<>();
 
-  final Set<Long> proposedCommands = new HashSet<>();
+  final Proposals proposals;
 
   /** The initial configuration is at index 0. */
   final NavigableMap<Long, Configuration> configurations = new TreeMap<>();
@@ -49,15 +49,19 @@ final class AppliedHistory {
   private StateDigest lastState = StateDigest.EMPTY;
 
   AppliedHistory(Configuration initialConfiguration) {
+    this(initialConfiguration, new Proposals());
+  }
+
+  private AppliedHistory(Configuration initialConfiguration, Proposals proposals) {
+    this.proposals = proposals;
     configurations.put(0L, initialConfiguration);
   }
 
   /** Returns the history as it was when {@code index} was the saved index. */
   AppliedHistory copyThrough(long index) {
-    AppliedHistory copy = new AppliedHistory(getConfiguration(0).getValue());
+    AppliedHistory copy = new AppliedHistory(getConfiguration(0).getValue(), proposals);
     copy.commands.putAll(commands.headMap(index, true));
     copy.acknowledgedCommands.putAll(acknowledgedCommands.headMap(index, true));
-    copy.proposedCommands.addAll(proposedCommands);
     copy.configurations.putAll(configurations.headMap(index, true));
     formattedSnapshotIndexes.forEach(key -> copy.configurations.put(key, configurations.get(key)));
     copy.formattedSnapshotIndexes.addAll(formattedSnapshotIndexes);
@@ -81,7 +85,7 @@ final class AppliedHistory {
     }
     formattedStates.putIfAbsent(state.lastCommandIndex(), state);
     lastState = getState(Long.MAX_VALUE);
-    recovered.entries().forEach(entry -> proposedCommands.add(entry.commandHash()));
+    recovered.entries().forEach(entry -> proposals.addFormattedCommand(entry.commandHash()));
     SnapshotMetadata snapshot = recovered.snapshot();
     if (snapshot != null
         && snapshot.index() > savedIndex
@@ -125,6 +129,7 @@ final class AppliedHistory {
 
   void addCommand(Event.Applied event) {
     commands.put(event.index(), event);
+    proposals.resolveCommand(event.commandHash());
     lastState = new StateDigest(event.index(), event.stateDigest(), true);
     raiseSavedIndex(event.index());
   }
@@ -138,6 +143,10 @@ final class AppliedHistory {
       savedIndexesByTerm.put(highestTerm, savedIndex);
       highestTerm = term;
     }
+  }
+
+  long getHighestTerm() {
+    return highestTerm;
   }
 
   long getSavedIndex() {
@@ -176,6 +185,22 @@ final class AppliedHistory {
     return (isFormatted(index) && !formattedStates.containsKey(index))
         ? state.intact()
         : state.equals(getState(index));
+  }
+
+  boolean isSaved(LogEntry entry) {
+    Configuration configuration = entry.configuration();
+    return configuration == null
+        ? entry.commandHash() != 0
+            && Objects.equals(findCommandHash(entry.index()), entry.commandHash())
+        : configuration.equals(findConfigurationEntry(entry.index()));
+  }
+
+  /** Returns whether another entry is known to be saved at the index of {@code entry}. */
+  boolean isUnsaved(LogEntry entry) {
+    Long savedHash = findCommandHash(entry.index());
+    Configuration applied = findConfigurationEntry(entry.index());
+    return (savedHash != null && savedHash != entry.commandHash())
+        || (applied != null && !applied.equals(entry.configuration()));
   }
 
   /** Returns the hash of the command saved at {@code index}: 0 for none, null if unknown. */

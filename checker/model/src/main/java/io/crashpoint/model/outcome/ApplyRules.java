@@ -66,7 +66,7 @@ final class ApplyRules {
     String applied = "applied a command at index " + index + " after index " + previousIndex;
     if (index <= previousIndex) {
       return new Defect(SubCase.COMMAND_REPEATED, applied);
-    } else if (!history.proposedCommands.contains(event.commandHash())) {
+    } else if (!history.proposals.containsCommand(event.commandHash())) {
       return new Defect(SubCase.COMMAND_NEVER_PROPOSED, applied + " that no client proposed");
     }
     Map.Entry<Long, Long> acknowledged = history.acknowledgedCommands.higherEntry(previousIndex);
@@ -92,7 +92,7 @@ final class ApplyRules {
 
   void checkConfiguration(NodeState node, Event.ConfigurationApplied event) {
     Configuration actual = event.configuration();
-    Configuration saved = history.configurations.putIfAbsent(event.index(), actual);
+    Configuration saved = history.configurations.get(event.index());
     model.recordPrecondition(Precondition.APPLIED_CONFIGURATION, saved != null);
     if (saved != null && !saved.equals(actual)) {
       model.rejectEvent(
@@ -111,6 +111,8 @@ final class ApplyRules {
           SubCase.CONFIGURATION_REPLACES_COMMAND,
           "applied a configuration at index " + event.index() + ", where a command is saved");
     }
+    // Probes are judged after the run has ended, so a rejected event must not enter the history.
+    history.configurations.put(event.index(), actual);
     history.raiseSavedIndex(event.index());
     node.configuration = actual;
     if (model.profile.configurationEffect() != ConfigurationEffect.ON_DISCOVERY) {

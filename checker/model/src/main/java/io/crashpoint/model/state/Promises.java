@@ -1,6 +1,7 @@
 package io.crashpoint.model.state;
 
 import io.crashpoint.model.claim.Acknowledgement;
+import io.crashpoint.model.claim.LogBound;
 import io.crashpoint.model.claim.Vote;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class Promises {
    */
   public long possiblyCountedIndex;
 
+  /** Stands for the durability notices when the log is not reported. */
+  public LogBound logBound = LogBound.NONE;
+
+  /** What has reached the node during its recoveries since the last one that finished. */
+  public LogBound recoveryInput = LogBound.NONE;
+
   /**
    * The upper bounds beside the current log: truncated logs and peers' snapshots. Immutable; null
    * if a gap or a replaced disk leaves the disk's content unbounded.
@@ -74,6 +81,8 @@ public final class Promises {
     snapshotIndex = original.snapshotIndex;
     acknowledgement = original.acknowledgement;
     possiblyCountedIndex = original.possiblyCountedIndex;
+    logBound = original.logBound;
+    recoveryInput = original.recoveryInput;
     otherHistories = original.otherHistories;
     requestedVotes = original.requestedVotes;
   }

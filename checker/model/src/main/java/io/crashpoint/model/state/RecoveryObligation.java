@@ -1,6 +1,7 @@
 package io.crashpoint.model.state;
 
 import io.crashpoint.model.claim.Acknowledgement;
+import io.crashpoint.model.claim.LogBound;
 import io.crashpoint.model.claim.Vote;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public final class RecoveryObligation {
 
   /** No bound: a history that ends below it may or may not have lost an entry that counted. */
   public final long possiblyCountedIndex;
+
+  /** No bounds either: see {@link Promises#logBound} and {@link Promises#recoveryInput}. */
+  public final LogBound logBound;
+
+  public final LogBound recoveryInput;
 
   /** The upper bounds; null if unknown. */
   public final @Nullable Entry tip;
@@ -75,6 +81,8 @@ public final class RecoveryObligation {
     acknowledgement = promises.acknowledgement;
     acknowledgedSnapshotIndex = promises.snapshotIndex;
     possiblyCountedIndex = promises.possiblyCountedIndex;
+    logBound = promises.logBound;
+    recoveryInput = promises.recoveryInput;
     appliedIndex = state.apply.progressIndex;
     installIndex = state.apply.installIndex;
     tip = state.log.tip;

@@ -291,6 +291,17 @@ public final class TraceValidator implements EventSink {
     model.recordPrecondition(precondition, reached);
   }
 
+  /**
+   * Records a request to {@code leader}, which is no event of the trace.
+   *
+   * @param voters the requested voters; 0 for a change of the learners
+   */
+  public void recordMembershipRequest(int leader, long voters) {
+    if (outcomes != null) {
+      outcomes.recordMembershipRequest(getNode(leader), voters);
+    }
+  }
+
   /** Returns the preconditions that the trace has reached. */
   public Set<Precondition> getPreconditions() {
     return successor == null ? model.getPreconditions() : successor.getPreconditions();
@@ -375,6 +386,17 @@ public final class TraceValidator implements EventSink {
   public boolean isWrongOnlyAfter(
       long savedIndex, RecoveryObligation obligation, RecoveredState state) {
     return outcomes != null && outcomes.isCorrectAt(savedIndex, obligation, state);
+  }
+
+  /**
+   * Like {@link #checkRecovery}, for a crash that the run did not have. The run's history after
+   * {@code savedIndex}, the saved index at that crash, counts unless the crash prevents it.
+   */
+  public RecoveryCheck checkProbedRecovery(
+      long savedIndex, RecoveryObligation obligation, RecoveredState state) {
+    return outcomes == null
+        ? checkRecovery(obligation, state)
+        : outcomes.checkProbedRecovery(savedIndex, obligation, state);
   }
 
   /** Returns whether the saved backup, or the one that has started, may hold {@code state}. */

@@ -5,9 +5,11 @@ import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.Capability;
+import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.NodeSet;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -108,7 +110,7 @@ public final class MembershipRequests {
       earlierOutcomes = outcomes;
     }
     outcomes = outcomes.addVoters(voters);
-    group.submitCall(leader, library -> library.changeVoters(voters));
+    submitRequest(leader, voters, library -> library.changeVoters(voters));
   }
 
   /**
@@ -174,14 +176,14 @@ public final class MembershipRequests {
   }
 
   public void addLearner(ClusterNode leader, int node) {
-    group.submitCall(leader, library -> library.addLearner(node));
+    submitRequest(leader, 0, library -> library.addLearner(node));
   }
 
   /** The learner may be promoted before the request takes effect, and then leave as a voter. */
   public void removeLearner(ClusterNode leader, int node) {
     requiredVoters &= ~NodeSet.createSingleton(node);
     unaffectedSpares &= ~NodeSet.createSingleton(node);
-    group.submitCall(leader, library -> library.removeLearner(node));
+    submitRequest(leader, 0, library -> library.removeLearner(node));
   }
 
   /** Asks {@code leader} to add those of {@code nodes} as learners that must remain voters. */
@@ -190,6 +192,11 @@ public final class MembershipRequests {
       group.getValidator().recordPrecondition(Precondition.LEARNER_REQUEST_FOR_VOTER);
       addLearner(leader, voter);
     }
+  }
+
+  private void submitRequest(ClusterNode leader, long voters, Consumer<TargetNode> request) {
+    group.getValidator().recordMembershipRequest(leader.getId(), voters);
+    group.submitCall(leader, request);
   }
 
   private void observeEvent(int node, Event event) {

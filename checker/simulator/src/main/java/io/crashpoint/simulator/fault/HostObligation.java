@@ -24,6 +24,10 @@ public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups)
       RecoveryObligation obligation,
       long savedIndex,
       WorkloadObligation workload) {
+    private RecoveryCheck checkRecovery(RecoveredState state) {
+      return validator.checkProbedRecovery(savedIndex, obligation, state);
+    }
+
     private Group withoutFlush() {
       return new Group(number, validator, obligation, savedIndex, workload.withoutFlush());
     }
@@ -35,7 +39,7 @@ public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups)
     for (Group group : groups) {
       RecoveredState state = statesByGroup.get(group.number());
       if (state != null) {
-        RecoveryCheck check = group.validator().checkRecovery(group.obligation(), state);
+        RecoveryCheck check = group.checkRecovery(state);
         if (check.violation() != null) {
           return check;
         }
@@ -52,7 +56,7 @@ public record HostObligation(List<ExpectedReplica> replicas, List<Group> groups)
             group -> {
               RecoveredState state = statesByGroup.get(group.number());
               return state == null
-                  || group.validator().checkRecovery(group.obligation(), state).violation() == null
+                  || group.checkRecovery(state).violation() == null
                   || group
                       .validator()
                       .isWrongOnlyAfter(group.savedIndex(), group.obligation(), state);

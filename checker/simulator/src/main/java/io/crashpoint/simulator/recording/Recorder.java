@@ -14,7 +14,9 @@ import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.trace.TraceDigest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,9 @@ public final class Recorder {
   private final @Nullable Recorder earlier;
 
   private boolean superseded;
+
+  /** For each recovering host, the answers for those of its replicas that have recovered. */
+  private final Map<Integer, RecoveryCheck> partialChecksByNode = new HashMap<>();
 
   public Recorder(
       RunContext context, RunListener listener, FaultPolicy faultPolicy, boolean keepGoing) {
@@ -159,11 +164,19 @@ public final class Recorder {
     if (event instanceof Event.Recovered recovered) {
       RecoveryCheck check =
           validator.checkRecovery(validator.captureObligation(node), recovered.state());
+      RecoveryCheck earlierCheck = partialChecksByNode.remove(node);
+      if (earlierCheck != null && check.violation() == null) {
+        check = check.combineAnswers(earlierCheck);
+      }
       if (check.violation() != null
           || traces.stream()
               .noneMatch(other -> other != trace && other.getValidator().isRecovering(node))) {
         listener.onRecovery(node, recovered.state(), check);
+      } else {
+        partialChecksByNode.put(node, check);
       }
+    } else if (event instanceof Event.Crashed) {
+      partialChecksByNode.remove(node);
     }
     statistics.countEvent(validator, node, incarnation, event);
     budget.chargeEvent(trace.getGroupId(), node, event);

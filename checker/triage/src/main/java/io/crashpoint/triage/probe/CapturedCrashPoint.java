@@ -71,7 +71,8 @@ public record CapturedCrashPoint(
   /** Judges a {@code recovery} that has not failed, in every group. */
   public RecoveryCheck checkRecovery(IsolatedNode.Recovery recovery) {
     return host == null
-        ? validator.checkRecovery(obligation, Objects.requireNonNull(recovery.state()))
+        ? validator.checkProbedRecovery(
+            savedIndex, obligation, Objects.requireNonNull(recovery.state()))
         : host.checkRecovery(recovery.statesByGroup());
   }
 

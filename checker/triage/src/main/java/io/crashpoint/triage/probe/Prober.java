@@ -12,10 +12,7 @@ import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
-import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.Event;
-import io.crashpoint.trace.NodeSet;
-import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.finding.FindingId;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -156,27 +153,12 @@ public final class Prober {
     RecoveryCheck check = point.checkRecovery(recovery);
     Violation violation = check.violation();
     boolean needsLaterHistory = violation != null && point.needsLaterHistory(recovery);
-    // The run saved those entries through this node, so its crash would have prevented them. An
-    // only voter may even replace them in its recovery, by winning the next term at once.
-    // But an earlier leader can still save the entries that the node has acknowledged to it.
-    if (needsLaterHistory
-        && isOnlyVoter(point.address().node(), recovery.state())
-        && point.obligation().acknowledgement.index() <= point.savedIndex()) {
-      violation = null;
-      needsLaterHistory = false;
-    }
     return new Probe(
         violation == null ? "" : FindingId.compute(violation, ""),
         needsLaterHistory,
         check.shape(),
         recovery.repairHash(),
         needsPoints ? recovery.points() : List.of());
-  }
-
-  private static boolean isOnlyVoter(int node, RecoveredState state) {
-    Configuration configuration = state.configuration();
-    return (configuration.voters() | configuration.outgoingVoters())
-        == NodeSet.createSingleton(node);
   }
 
   private IsolatedNode.Recovery recoverImage(
