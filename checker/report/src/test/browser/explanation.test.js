@@ -41,6 +41,28 @@ test("a finding's page leads to an explanation that names the racing method", as
   for (const link of await page.locator("a").evaluateAll((links) => links.map((link) => link.href))) {
     assert.ok(fs.existsSync(new URL(link)), link);
   }
+  const [, eventNumber] = (await page.locator("h2", { hasText: /^Threads/ }).textContent()).match(/^Threads at event (\d+), the (last before the )?violation$/);
+  const file = path.join(createOutputDirectory("browser-explanation-copy"), "finding.yaml");
+  fs.copyFileSync(path.join(directory, "explanation/finding.yaml"), file);
+  assert.match(fs.readFileSync(file, "utf8"), /^target: raft$/m);
+  runCommand(1, "replay", file, "--library", library);
+  const listFrames = (lines) => lines.map((line) => line.trim()).filter((line) => line.startsWith("at ")).sort();
+  const frames = listFrames(await page.locator("#threads .frames div:not(.source)").allTextContents());
+  assert.notEqual(frames.length, 0);
+  assert.deepEqual(frames, listFrames(runCommand(3, "replay", file, "--library", library, "--until", eventNumber).split("\n")));
   await page.setViewportSize({ width: 390, height: 900 });
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page is wider than a phone");
+});
+
+test("the violation of a recovery shows the recovered state", async () => {
+  const library = path.resolve(root, readOutput("mutants/build", "mutants/snapshot-and-voters-saved-separately.patch"));
+  runCommand(1, "check", path.join(root, "examples/retained-voter.yaml"), "--library", library, "--fail-fast", "--output", "recovery");
+  const [{ id }] = JSON.parse(fs.readFileSync(path.join(directory, "recovery/summary.json"), "utf8")).findings;
+  runCommand(0, "explain", `recovery/findings/${id}.yaml`, "--library", library, "--time-limit", "30s", "--output", "recovery-explanation");
+  const page = await browser.newPage();
+  await page.goto(pathToFileURL(path.join(directory, "recovery-explanation/explanation.html")).href);
+
+  const row = page.locator("#excerpt tr.changed");
+  const [, lastIndex] = (await row.innerText()).match(/recovers .* last index (\d+), voters A,B,C/);
+  assert.match(await row.locator("td:last-child").innerText(), new RegExp(`last ${lastIndex}, .* voters A,B,C$`));
 });

@@ -154,6 +154,32 @@ test("the history of findings outlasts its campaigns, omits gates, and has filte
   }
 });
 
+test("the history agrees with the report after a local baseline, and when a bug returns", async () => {
+  const config = path.join(outputRoot, "returning.yaml");
+  fs.writeFileSync(config, JSON.stringify({ runs: 16, steps: [{ write: 3 }, { crash: "B" }, { restart: "B" }] }));
+  const bug = "mutants/ack-before-log-sync.patch";
+  const firstLibrary = readOutput("mutants/build", bug, "mutants/legal/leader-steps-down-late.patch");
+  const library = ["--library", readOutput("mutants/build", bug)];
+  const directory = path.join(outputRoot, "returning");
+  const readSummary = () => JSON.parse(fs.readFileSync(path.join(directory, "summary.json"), "utf8"));
+  const localCheck = startCommand("check", config, "--library", firstLibrary, "--threads", "1", "--output", directory);
+  assert.equal(await localCheck.exit, 1, localCheck.output);
+  const { build: firstBuild, findings: [{ id }] } = readSummary();
+
+  for (const [status, exitStatus, ...args] of [["ongoing", 1, ...library], ["fixed", 0], ["new", 1, ...library]]) {
+    const { check } = await submitCampaign("returning", config, "--baseline", directory, ...args);
+    assert.equal(await check.exit, exitStatus, check.output);
+    const { findings, earlier_findings: earlierFindings } = readSummary();
+    assert.equal([...findings, ...earlierFindings].find((finding) => finding.id === id).status, status);
+    await page.goto(`${urls[0]}/findings`);
+    await page.getByLabel("series").selectOption(await page.locator("option", { hasText: "returning.yaml" }).getAttribute("value"));
+    await page.getByLabel("state").selectOption(status);
+    await Promise.all([page.waitForURL(({ searchParams }) => searchParams.get("state") === status), page.click("button")]);
+    assert.match(await page.innerText(`#${id}`), new RegExp(`${status} Missing fsync[^]*First seen on \\S+ in ${firstBuild}`));
+  }
+  assert.match((await page.locator(`#${id} .rates span`).allTextContents()).join(" "), /% fixed [\d.]+%$/);
+});
+
 test("a time-limited campaign gets its verdict without its client, and its markup stays text", async () => {
   const config = path.join(outputRoot, "markup.yaml");
   fs.writeFileSync(config, "steps: [write: 2, crash: B]");

@@ -77,6 +77,17 @@ test("a finding shows its crash, source lines, disk and voters", async () => {
   }
 });
 
+test("a write whose sync has failed is no missing sync", async () => {
+  const library = readOutput("mutants/build", "mutants/torn-tail-treated-as-fatal.patch");
+  const fault = { node: "A", phase: "follower", role: "log/N.log", call: "data-sync", occurrence: 1, kind: "eio" };
+  const script = { runs: 1, scenario_seed: 145367563311273, disk: { model: "process" }, steps: ["settle"], addressed_faults: [fault] };
+  const { page } = await openReport("failed-sync", 1, [writeConfig("failed-sync", script), "--library", library, "--fail-fast"]);
+  await page.click("#index .entry a");
+
+  assert.match(await page.innerText(".finding"), /right after the failed data-sync of log\/N\.log/);
+  assert.doesNotMatch(await page.innerText("body"), /Missing fsync|unsynced-write/);
+});
+
 test("a campaign with only muted findings says so, and lists its groups and mutes", async () => {
   const muted = ["unsynced-write of snapshot/*", "no-progress: *"].map((signature) => ({ signature, reason: "The fix is in review", until: "2999-01-01" }));
   const config = writeConfig("muted", { runs: 40, disk: { model: "linux" }, faults: { io_errors: 0 }, muted });
