@@ -30,3 +30,13 @@ An installed snapshot was also taken as intact when it was read back from the di
 ## Cost
 
 A replica needs the disk space of `ledger.db` once more, 64 MiB more page cache, and SQLite's CPU time twice, on a second thread. No format changes.
+
+`benchmarks/fleet-load --workers 2000 --task-millis 2000 --tasks 70000 --faults kill-leader --interval 25` ran once on each version. The coordinators and the generators saturated four cores of a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Tasks a second, over the whole run | 587 | 545 |
+| Disk of a member at the end | 205 to 230 MiB | 285 to 289 MiB |
+| The mirror's share of the leader's CPU time, in the first minute | | 3% |
+
+Both audits were clean. Four cores could not connect 10,000 workers, so that size is not measured here.

@@ -48,6 +48,9 @@ public final class MirrorDatabase implements AutoCloseable {
     return SqliteDatabase.createTransaction(primary, interceptor)
         .withObserver(
             repetition -> {
+              if (executor.isShutdown()) {
+                throw new SQLException("the database is closed");
+              }
               executor.execute(() -> repeatStatement(repetition));
               return new StatementChecksum(checksum -> primaryChecksumSum += checksum);
             });
@@ -75,15 +78,15 @@ public final class MirrorDatabase implements AutoCloseable {
   }
 
   private void waitForRepetitions() {
-    CompletableFuture.runAsync(() -> {}, executor).join();
+    if (!executor.isShutdown()) {
+      CompletableFuture.runAsync(() -> {}, executor).join();
+    }
   }
 
   @Override
   public void close() throws SQLException {
-    if (!executor.isShutdown()) {
-      waitForRepetitions();
-      executor.shutdown();
-    }
+    waitForRepetitions();
+    executor.shutdown();
     connection.close();
   }
 }

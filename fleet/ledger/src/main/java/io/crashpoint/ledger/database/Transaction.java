@@ -45,7 +45,7 @@ public final class Transaction {
   interface Observer {
     Observer NONE = repetition -> new StatementChecksum(null);
 
-    StatementChecksum beginStatement(Repetition repetition);
+    StatementChecksum beginStatement(Repetition repetition) throws SQLException;
   }
 
   private static final int ROWS_PER_STATEMENT = 200;

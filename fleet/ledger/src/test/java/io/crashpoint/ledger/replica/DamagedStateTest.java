@@ -141,6 +141,14 @@ final class DamagedStateTest {
     assertThatThrownBy(() -> prepareWork(work)).hasMessageContaining("is damaged");
   }
 
+  /** Callers convert only this exception into a failure that a client retries. */
+  @Test
+  void transactionAfterCloseThrowsSqlException() throws Exception {
+    state.closeConnection();
+
+    assertThatThrownBy(this::listContents).isInstanceOf(SQLException.class);
+  }
+
   @Test
   void installFindsDamageOfReceivedFile() throws Exception {
     byte[] snapshot = readSnapshot(state.captureSnapshot());
