@@ -137,13 +137,17 @@ final class ClientServiceCheck {
    * Calls {@code attempt} with its timeout until it succeeds. A voter may need all others to catch
    * up, and a delayed request may have changed the voters again. So time passes between the
    * attempts, and the change is repeated.
+   *
+   * <p>Only the later attempts allow for a disk's backlog. That bound grows with each call, so an
+   * attempt that a restart has made hopeless would prolong every later one.
    */
   private boolean repeatAttempt(LongPredicate attempt) {
     long timeoutMicros = getAttemptMicros();
     long backlogMicros = progress.getBounds().getBacklogMicros();
     for (int count = 0; count < QUORUM_ATTEMPT_COUNT; count++) {
       progress.waitForUnblockedNodes();
-      boolean served = attempt.test(timeoutMicros + backlogMicros);
+      boolean served =
+          attempt.test(timeoutMicros + (count < QUORUM_ATTEMPT_COUNT / 2 ? 0 : backlogMicros));
       if (served || context.queue().isHalted()) {
         return served;
       }

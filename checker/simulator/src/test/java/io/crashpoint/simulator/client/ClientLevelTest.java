@@ -24,6 +24,7 @@ import io.crashpoint.target.client.TargetClient;
 import io.crashpoint.trace.Event;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -120,6 +121,36 @@ class ClientLevelTest {
                 .violation()
                 .message())
         .contains("a voter served no client", "RefusedException: refused", "through C");
+  }
+
+  /** Each attempt without A fails, and a pause without failed calls follows it. */
+  @Test
+  void onlyLaterAttemptsInABareMajorityAllowForADiskBacklog() {
+    List<Integer> failureCounts = new ArrayList<>();
+    RunListener listener =
+        new RunListener() {
+          private long lastFailureMicros = -3_000_001;
+
+          @Override
+          public void onEvent(
+              long timeMicros, int node, int incarnation, long sequence, Event event) {
+            if (event instanceof Event.OperationEnded ended
+                && ended.result() == Event.OperationResult.UNKNOWN) {
+              if (timeMicros - lastFailureMicros > 3_000_000) {
+                failureCounts.add(0);
+              }
+              lastFailureMicros = timeMicros;
+              failureCounts.set(
+                  failureCounts.size() - 1, failureCounts.get(failureCounts.size() - 1) + 1);
+            }
+          }
+        };
+
+    runScript(3, "none", "[{write: 100}]\ndisk: {latency: 10ms}", listener);
+
+    assertThat(failureCounts).hasSize(10);
+    assertThat(2 * Collections.min(failureCounts.subList(0, 5)))
+        .isLessThan(Collections.min(failureCounts.subList(5, 10)));
   }
 
   @Test
