@@ -124,6 +124,8 @@ class RestoreIT extends RollbackFixture {
     for (int index = 0; index < 100; index++) {
       cluster.retryRequest(follower, "PUT", KEY, "value " + index);
     }
+    // The follower must have acknowledged entries that the restore removes.
+    assertValue(follower, "value 99");
     cluster.killNodes(follower);
     cluster.restoreVolumeSnapshot(follower, getCopyDirectory(follower));
     for (Path path : traceIncluded ? traceFiles.keySet() : Set.<Path>of()) {
@@ -135,7 +137,7 @@ class RestoreIT extends RollbackFixture {
     assertValue(follower, "value 99");
     cluster.killNodes(0, 1, 2);
     ValidationResult result = cluster.validateTrace();
-    assertThat(result.verdict()).as("%s", result).isIn(Verdict.PARTIAL_PASS, expectedVerdict);
+    assertThat(result.verdict()).as("%s", result).isEqualTo(expectedVerdict);
   }
 
   /** The node's own trace proves the loss, which no volume snapshot explains. */

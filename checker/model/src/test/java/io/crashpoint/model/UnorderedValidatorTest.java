@@ -35,15 +35,22 @@ class UnorderedValidatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,VIOLATION", "2,PARTIAL_PASS"})
-  void usesTheLeadersRecordOfAnAcknowledgementInALostTail(int lastIndex, Verdict expected) {
+  @CsvSource({
+    "RETAINED,1,VIOLATION",
+    "RETAINED,2,PARTIAL_PASS",
+    "UNKNOWN,1,INCONCLUSIVE",
+    "UNKNOWN,2,PARTIAL_PASS",
+    "REPLACED,0,PARTIAL_PASS"
+  })
+  void usesTheLeadersRecordOfAnAcknowledgementInALostTail(
+      Event.DiskOrigin origin, int lastIndex, Verdict expected) {
     Script script = Script.createCluster();
     long tailStart = script.nodes[B].sequence;
     script
         .proposeCommand(A)
         .saveEntries(A, B)
         .crashNode(B)
-        .startNode(B)
+        .startNode(B, origin)
         .recoverNode(B, lastIndex)
         .deliverLeaderMessage(A, B, Kind.HEARTBEAT, 0);
     ValidationResult result =

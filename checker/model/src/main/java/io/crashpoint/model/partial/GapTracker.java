@@ -116,9 +116,11 @@ public final class GapTracker {
     node.gap.voteGap = null;
     node.gap.actionImplyingRecovery = null;
     node.gap.restart =
-        model.complete || origin != Event.DiskOrigin.RETAINED
+        model.complete
+                || origin == Event.DiskOrigin.REPLACED
+                || origin == Event.DiskOrigin.ROLLED_BACK
             ? null
-            : new Restart(node.disk.firstIncarnation);
+            : new Restart(node.disk);
   }
 
   /** Runs before the rules check {@code event}, and restores the facts that it shows. */

@@ -43,8 +43,9 @@ final class LostTailRules {
   /** The recoveries of one node, and its promises at their receipts. */
   private static final class NodeEvidence {
     final Map<Integer, Restart> restartsByIncarnation = new HashMap<>();
-    final Map<Integer, Vertex<Integer>> startsByIncarnation = new HashMap<>();
+    final TreeMap<Integer, Vertex<Integer>> startsByIncarnation = new TreeMap<>();
     final Map<Integer, List<Vertex<Restart.Recovery>>> recoveriesByDisk = new TreeMap<>();
+    final Map<Integer, List<Vertex<Restart.Recovery>>> recoveriesByDiskIfRetained = new TreeMap<>();
     final List<Vertex<Promise<Entry>>> entries = new ArrayList<>();
     final List<Vertex<Promise<Vote>>> votes = new ArrayList<>();
     final long[] promisedIndexesByPeer = new long[NodeSet.MAX_NODE_COUNT];
@@ -113,6 +114,12 @@ final class LostTailRules {
             .recoveriesByDisk
             .computeIfAbsent(restart.diskIncarnation, disk -> new ArrayList<>())
             .add(builder.createVertex(node, Objects.requireNonNull(restart.recovery)));
+        if (restart.diskIncarnationIfRetained != restart.diskIncarnation) {
+          evidence
+              .recoveriesByDiskIfRetained
+              .computeIfAbsent(restart.diskIncarnationIfRetained, disk -> new ArrayList<>())
+              .add(builder.createVertex(node, restart.recovery));
+        }
       }
     }
   }
@@ -140,23 +147,45 @@ final class LostTailRules {
 
   void checkRecoveries(MessageGraph graph, Consumer<Violation> violations) {
     for (NodeEvidence evidence : evidenceByNode.values()) {
-      evidence.recoveriesByDisk.forEach(
-          (disk, recoveries) -> {
-            Vertex<Integer> start = Objects.requireNonNull(evidence.startsByIncarnation.get(disk));
-            graph.visitReachable(
-                listPromisesSince(graph, start, evidence.entries),
-                promise -> promise.value().index,
-                recoveries,
-                (promise, recovery) ->
-                    checkEntries(promise.peer(), promise.value(), recovery, violations));
-            graph.visitReachable(
-                listPromisesSince(graph, start, evidence.votes),
-                promise -> promise.value().term(),
-                recoveries,
-                (promise, recovery) ->
-                    checkVote(promise.peer(), promise.value(), recovery, violations));
-          });
+      checkRecoveries(graph, evidence, evidence.recoveriesByDisk, violations);
+      checkRecoveries(graph, evidence, evidence.recoveriesByDiskIfRetained, this::addUndecided);
     }
+  }
+
+  /** A disk of unknown origin may have been replaced or rolled back, which excuses the loss. */
+  private void addUndecided(Violation violation) {
+    String prefix =
+        "%s at incarnation %s, sequence %s: "
+            .formatted(violation.rule().getId(), violation.incarnation(), violation.sequence());
+    String nodePrefix = prefix + NodeSet.formatNode(violation.node()) + " ";
+    // The node's own events may have shown the same loss.
+    if (model.undecidedReasons.stream().noneMatch(reason -> reason.startsWith(nodePrefix))) {
+      model.undecidedReasons.add(prefix + violation.message() + ", and the disk_origin is unknown");
+    }
+  }
+
+  private void checkRecoveries(
+      MessageGraph graph,
+      NodeEvidence evidence,
+      Map<Integer, List<Vertex<Restart.Recovery>>> recoveriesByDisk,
+      Consumer<Violation> violations) {
+    recoveriesByDisk.forEach(
+        (disk, recoveries) -> {
+          Vertex<Integer> start =
+              Objects.requireNonNull(evidence.startsByIncarnation.ceilingEntry(disk)).getValue();
+          graph.visitReachable(
+              listPromisesSince(graph, start, evidence.entries),
+              promise -> promise.value().index,
+              recoveries,
+              (promise, recovery) ->
+                  checkEntries(promise.peer(), promise.value(), recovery, violations));
+          graph.visitReachable(
+              listPromisesSince(graph, start, evidence.votes),
+              promise -> promise.value().term(),
+              recoveries,
+              (promise, recovery) ->
+                  checkVote(promise.peer(), promise.value(), recovery, violations));
+        });
   }
 
   /** Returns the {@code promises} that no incarnation before {@code start} can have sent. */

@@ -67,6 +67,9 @@ public final class LifecycleRules {
     node.disk.replaced = true;
     node.disk.everReplaced = true;
     node.disk.firstIncarnation = node.incarnation;
+    if (origin != Event.DiskOrigin.UNKNOWN) {
+      node.disk.firstIncarnationIfRetained = node.incarnation;
+    }
   }
 
   /**

@@ -24,6 +24,9 @@ public final class DiskOriginState {
   /** The last incarnation that may have started on another disk than its predecessor. */
   public int firstIncarnation = 1;
 
+  /** The same if every disk of unknown origin was retained. */
+  public int firstIncarnationIfRetained = 1;
+
   /** What the node had acknowledged on disks that were replaced. */
   public Entry lostAcknowledged;
 

@@ -48,7 +48,7 @@ public final class Model {
   /** The recovered votes whose requests no event of the voter has shown. */
   public final List<UnverifiedVote> unverifiedVotes = new ArrayList<>();
 
-  /** In an incomplete trace: the restarts that recovered from a retained disk. */
+  /** In an incomplete trace: the restarts that recovered from a disk that may be retained. */
   public final List<Restart> restarts = new ArrayList<>();
 
   /** For each node, the messages from it that peers recorded. */

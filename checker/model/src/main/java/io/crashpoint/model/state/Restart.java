@@ -11,12 +11,16 @@ public final class Restart {
   /** The value of {@link DiskOriginState#firstIncarnation} at this restart. */
   public final int diskIncarnation;
 
+  /** The value of {@link DiskOriginState#firstIncarnationIfRetained} at this restart. */
+  public final int diskIncarnationIfRetained;
+
   public @Nullable Recovery recovery;
 
   /** The sequence number of the recovery, or of the last receipt before any promise or gap. */
   public long lastSequence;
 
-  public Restart(int diskIncarnation) {
-    this.diskIncarnation = diskIncarnation;
+  public Restart(DiskOriginState disk) {
+    diskIncarnation = disk.firstIncarnation;
+    diskIncarnationIfRetained = disk.firstIncarnationIfRetained;
   }
 }
