@@ -19,7 +19,10 @@ A sweep had the same mistake three more times: its row ignored an unknown answer
 ## Fix
 
 The model keeps an upper bound on what each node can have appended, `LogBound`, and answers "correct" only for a history that reaches it.
-A row of a sweep combines the answers of all its recoveries. It is unknown if a power loss loses an install that a kill at the same call keeps.
+A row of a sweep combines the answers of all its recoveries. It is unknown if a power loss loses an install or an entry that a kill at the same call keeps.
 
 Taking every received chunk for a possible install was rejected: each old history of the deciding case would have been unknown.
-No level below `MESSAGES` can bound the entries without a command or voters that a leader adds by itself, such as a confirmation of a repaired node. Their loss can still be answered "correct".
+A first version numbered the commands by their hashes, and so missed the loss of the second of two equal commands.
+
+No event bounds the entries without a command or voters that a leader adds by itself, such as a confirmation of a restarted node. If a library reports one as durable before it has written it,
+its trace and disk equal those of a library that had nothing to lose. Only "unknown" for every recovery would cover that, so the answer stays "correct".

@@ -168,6 +168,33 @@ class ReadBackBelowLogTest {
   }
 
   @Test
+  void secondCallWithTheLastCommandOfALeadersHistoryMakesItUnknown() {
+    recordEvent(B, new Event.BecameLeader(4));
+    LogEntry[] entries = {new LogEntry(4, 3, 4, null), new LogEntry(5, 4, UNSAVED_COMMAND, null)};
+    assertThat(checkRecovery(3, 3, states.get(3), VOTERS, entries).data())
+        .isEqualTo(Answer.CORRECT);
+
+    recordEvent(B, new Event.ClientCalled(UNSAVED_COMMAND + 1, UNSAVED_COMMAND));
+
+    assertThat(checkRecovery(3, 3, states.get(3), VOTERS, entries).data())
+        .isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void earlierLeadersOwnEntryBeforeTheFirstCommandOfATermIsUnknown() {
+    long digest = Digests.extendState(states.get(4).digest(), UNSAVED_COMMAND);
+    recordEvent(A, new Event.Applied(6, UNSAVED_COMMAND, digest));
+    LogEntry command = new LogEntry(6, 4, UNSAVED_COMMAND, null);
+
+    assertThat(
+            checkRecovery(4, 4, states.get(4), VOTERS, new LogEntry(5, 4, 0, null), command).data())
+        .isEqualTo(Answer.CORRECT);
+    assertThat(
+            checkRecovery(4, 4, states.get(4), VOTERS, new LogEntry(5, 3, 0, null), command).data())
+        .isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
   void rejectedConfigurationDoesNotCondemnTheSavedCommandAtItsIndex() {
     RecoveryObligation beforeRejection = validator.captureObligation(B);
     recordEvent(A, new Event.ConfigurationApplied(3, ABANDONED_VOTERS));

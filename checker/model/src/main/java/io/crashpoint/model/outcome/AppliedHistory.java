@@ -129,7 +129,7 @@ final class AppliedHistory {
 
   void addCommand(Event.Applied event) {
     commands.put(event.index(), event);
-    proposals.resolveCommand(event.commandHash());
+    proposals.saveCommand(event.index(), event.commandHash());
     lastState = new StateDigest(event.index(), event.stateDigest(), true);
     raiseSavedIndex(event.index());
   }

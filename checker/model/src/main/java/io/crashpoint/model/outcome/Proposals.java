@@ -3,6 +3,7 @@ package io.crashpoint.model.outcome;
 import io.crashpoint.trace.Configuration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,12 +13,25 @@ final class Proposals {
   /** {@code voters} is 0 for a request that changes only the learners. */
   private record MembershipRequest(long number, long voters, long savedIndex) {}
 
-  private final Map<Long, Long> numbersByCommand = new HashMap<>();
+  /** A call whose command is neither applied nor refused. */
+  private static final class PendingCall {
+    final long number;
+    final long commandHash;
+    boolean ended;
 
-  /** For each command that is neither applied nor refused, whether its call has failed. */
-  private final Map<Long, Boolean> failuresByPendingCommand = new HashMap<>();
+    PendingCall(long number, long commandHash) {
+      this.number = number;
+      this.commandHash = commandHash;
+    }
+  }
 
-  private final Map<Long, Long> commandsByOpenCall = new HashMap<>();
+  private final Set<Long> commandHashes = new HashSet<>();
+
+  /** Several calls may have one command. Each list is in the order of its calls. */
+  private final Map<Long, List<PendingCall>> pendingCallsByCommand = new HashMap<>();
+
+  private final Map<Long, PendingCall> openCallsById = new HashMap<>();
+  private final Map<Long, Long> numbersBySavedIndex = new HashMap<>();
   private final List<MembershipRequest> requests = new ArrayList<>();
   private long count;
 
@@ -26,38 +40,56 @@ final class Proposals {
   }
 
   boolean containsCommand(long commandHash) {
-    return numbersByCommand.containsKey(commandHash);
+    return commandHashes.contains(commandHash);
   }
 
-  /** Returns the number of a command; 0 for one that formatting wrote, or that is unknown. */
-  long getNumber(long commandHash) {
-    return numbersByCommand.getOrDefault(commandHash, 0L);
+  /** Returns the number of the command that is saved at {@code index}, or 0. */
+  long getNumber(long index) {
+    return numbersBySavedIndex.getOrDefault(index, 0L);
   }
 
   void addFormattedCommand(long commandHash) {
-    numbersByCommand.putIfAbsent(commandHash, 0L);
+    commandHashes.add(commandHash);
   }
 
   /** A read, whose {@code commandHash} is 0, gets no number. */
   void addCall(long callId, long commandHash) {
-    if (commandHash == 0) {
-      addFormattedCommand(commandHash);
-    } else if (numbersByCommand.putIfAbsent(commandHash, ++count) == null) {
-      failuresByPendingCommand.put(commandHash, false);
-      commandsByOpenCall.put(callId, commandHash);
+    commandHashes.add(commandHash);
+    if (commandHash != 0) {
+      PendingCall call = new PendingCall(++count, commandHash);
+      pendingCallsByCommand.computeIfAbsent(commandHash, hash -> new ArrayList<>(1)).add(call);
+      openCallsById.put(callId, call);
     }
   }
 
   void endCall(long callId) {
-    Long commandHash = commandsByOpenCall.remove(callId);
-    if (commandHash != null) {
-      failuresByPendingCommand.replace(commandHash, true);
+    PendingCall call = openCallsById.remove(callId);
+    if (call != null) {
+      call.ended = true;
     }
   }
 
-  /** Records that a command was applied or refused. */
-  void resolveCommand(long commandHash) {
-    failuresByPendingCommand.remove(commandHash);
+  void refuseCall(long callId) {
+    PendingCall call = openCallsById.remove(callId);
+    if (call != null) {
+      removeCall(call);
+    }
+  }
+
+  /** Attributes the command to its earliest pending call, which the most nodes can have seen. */
+  void saveCommand(long index, long commandHash) {
+    List<PendingCall> calls = pendingCallsByCommand.get(commandHash);
+    if (calls != null) {
+      numbersBySavedIndex.put(index, calls.get(0).number);
+      removeCall(calls.get(0));
+    }
+  }
+
+  private void removeCall(PendingCall call) {
+    List<PendingCall> calls = pendingCallsByCommand.get(call.commandHash);
+    if (calls != null && calls.remove(call) && calls.isEmpty()) {
+      pendingCallsByCommand.remove(call.commandHash);
+    }
   }
 
   void addMembershipRequest(long voters, long savedIndex) {
@@ -66,19 +98,20 @@ final class Proposals {
 
   /**
    * Returns whether a pending command among the first {@code proposalCount} proposals may follow a
-   * history that has {@code commands}. A failed call does not overtake a later one.
+   * history. A call that has ended does not overtake a later one.
    *
-   * @param lastNumber the number of that history's last command
+   * @param lastNumber the number of that history's last saved command
+   * @param unsavedCounts for each command, its entries in that history that are not known as saved
    */
-  boolean mayLackCommand(long proposalCount, Set<Long> commands, long lastNumber) {
-    return failuresByPendingCommand.entrySet().stream()
+  boolean mayLackCommand(long proposalCount, long lastNumber, Map<Long, Long> unsavedCounts) {
+    return pendingCallsByCommand.entrySet().stream()
         .anyMatch(
-            pending -> {
-              long number = getNumber(pending.getKey());
-              return number <= proposalCount
-                  && !commands.contains(pending.getKey())
-                  && (!pending.getValue() || number > lastNumber);
-            });
+            calls ->
+                calls.getValue().stream()
+                        .filter(call -> call.number <= proposalCount)
+                        .filter(call -> !call.ended || call.number > lastNumber)
+                        .count()
+                    > unsavedCounts.getOrDefault(calls.getKey(), 0L));
   }
 
   /**

@@ -3,13 +3,11 @@ package io.crashpoint.model.outcome;
 import io.crashpoint.model.claim.LogBound;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.trace.Configuration;
-import io.crashpoint.trace.Event;
 import io.crashpoint.trace.LogEntry;
 import io.crashpoint.trace.Message;
 import io.crashpoint.trace.RecoveredState;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -75,23 +73,20 @@ record UnreportedLosses(
   }
 
   private boolean mayLackCommand(long proposalCount) {
-    Set<Long> commands = suffix.stream().map(LogEntry::commandHash).collect(Collectors.toSet());
-    long snapshotIndex = state.snapshot() == null ? 0 : state.snapshot().index();
-    for (Event.Applied saved : history.commands.tailMap(snapshotIndex, false).values()) {
-      if (!commands.contains(saved.commandHash())) {
-        if (history.proposals.getNumber(saved.commandHash()) <= proposalCount) {
-          return true;
-        }
-        break; // A log without this command has no later saved one.
-      }
+    long continuedIndex = getContinuedIndex();
+    Long nextIndex = history.commands.higherKey(continuedIndex);
+    if (nextIndex != null && history.proposals.getNumber(nextIndex) <= proposalCount) {
+      return true;
     }
-    Map.Entry<Long, Event.Applied> covered = history.commands.floorEntry(snapshotIndex);
-    long lastNumber =
-        covered == null ? 0 : history.proposals.getNumber(covered.getValue().commandHash());
-    for (long command : commands) {
-      lastNumber = Math.max(lastNumber, history.proposals.getNumber(command));
-    }
-    return history.proposals.mayLackCommand(proposalCount, commands, lastNumber);
+    Long lastIndex = history.commands.floorKey(continuedIndex);
+    Map<Long, Long> unsavedCounts =
+        suffix.stream()
+            .filter(entry -> lastIndex == null || entry.index() > lastIndex)
+            .collect(Collectors.groupingBy(LogEntry::commandHash, Collectors.counting()));
+    return history.proposals.mayLackCommand(
+        proposalCount,
+        lastIndex == null ? 0 : history.proposals.getNumber(lastIndex),
+        unsavedCounts);
   }
 
   private boolean mayLackRequestedConfiguration(long proposalCount) {

@@ -1,6 +1,7 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.HostObligation;
@@ -11,29 +12,32 @@ import io.crashpoint.triage.probe.CapturedCrashPoint;
 import java.util.Map;
 
 /**
- * Below claim level LOG, no event shows when a library takes an install for durable. It can do so
- * once it has written the install, so the old history is then neither correct nor incorrect.
+ * Below claim level LOG, no event shows when a library takes an install, or an entry that it has
+ * added by itself, for durable. It can do so once it has written them, so a history without them is
+ * then neither correct nor incorrect.
  */
-final class InstallLoss {
+final class WrittenHistoryLoss {
   private static final FaultEffect KILL = FaultEffect.create(FaultKind.PROCESS_KILL, Loss.ALL);
 
-  private InstallLoss() {}
+  private WrittenHistoryLoss() {}
 
   /**
-   * Returns whether {@code effect} loses an install that a process kill at {@code point} keeps.
+   * Returns whether {@code effect} loses a part of the history that a process kill at {@code point}
+   * keeps.
    *
    * @param recovered what the cluster's node recovered; for a host, one of its groups
    */
-  static boolean losesWrittenInstall(
+  static boolean losesWrittenHistory(
       CapturedCrashPoint point, FaultEffect effect, RecoveredState recovered) {
     HostObligation host = point.host();
-    boolean installing =
-        host == null
-            ? point.obligation().installIndex > recovered.lastIndex()
-            : host.groups().stream().anyMatch(group -> group.obligation().installIndex > 0);
-    if (!installing
-        || effect.kind() != FaultKind.POWER_LOSS
-        || point.validator().getClaimLevel() == ClaimLevel.LOG) {
+    ClaimLevel level = point.validator().getClaimLevel();
+    boolean mayHoldUnseenHistory =
+        level != ClaimLevel.MESSAGES
+            || (host == null
+                ? mayHoldUnseenHistory(point.obligation(), recovered.lastIndex())
+                : host.groups().stream()
+                    .anyMatch(group -> mayHoldUnseenHistory(group.obligation(), 0)));
+    if (level == ClaimLevel.LOG || effect.kind() != FaultKind.POWER_LOSS || !mayHoldUnseenHistory) {
       return false;
     }
     Map<Integer, RecoveredState> states =
@@ -41,9 +45,13 @@ final class InstallLoss {
     return recoverStates(point, KILL).entrySet().stream()
         .anyMatch(
             written ->
-                written.getValue().snapshot() != null
-                    && written.getValue().snapshot().index()
-                        > states.getOrDefault(written.getKey(), written.getValue()).lastIndex());
+                written.getValue().lastIndex()
+                    > states.getOrDefault(written.getKey(), written.getValue()).lastIndex());
+  }
+
+  /** The decoded messages show every other entry of a follower. */
+  private static boolean mayHoldUnseenHistory(RecoveryObligation obligation, long lastIndex) {
+    return obligation.installIndex > lastIndex || obligation.logBound.undecodedProposalCount() >= 0;
   }
 
   private static Map<Integer, RecoveredState> recoverStates(
