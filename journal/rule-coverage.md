@@ -43,3 +43,11 @@ The enum also showed 16 sub-cases that no test of the model named. `RareSubCaseT
 ## What it does not show
 
 A reached precondition shows that the comparison ran, and not that the search is likely to make it fail. Only mutants measure that.
+
+## A mutant for each row
+
+[`mutants/coverage.txt`](../mutants/coverage.txt) names what each of the 92 rows rejects. 75 have a patch of the Raft library, 11 of them written for it.
+13 have a test with a faulty workload, host or server. Four have only a constructed trace, since the Raft library lacks their design or claim level:
+`appointment`, `voter-change-on-apply`, `campaign-on-apply` and `applied-configuration`.
+
+The simulator's checks share their sub-cases, so only the violation's text and the script tie such a mutant to its row.

@@ -100,10 +100,24 @@ None was full-size. Each of the 33 seeds was replayed on one machine, and gave t
 | Runs | Kind | Cause |
 |---|---|---|
 | 30 | `a node fails only if the simulation slows down a loop in GrpcLogAppender.run` | The failure does not recur with the loop at processor speed, and `SlowLoopCheck` takes the loop for a finite computation. In 21 runs, Ratis closed the server in `StateMachineUpdater.stop`; in 7, a recovery threw; 2 had an `AssertionError` in `RetryCacheImpl` |
-| 3 | The seed replays as a pass | The report has no message for them. By `ViolationReview`, such a run had a probe whose violation the same crash in the whole cluster did not show. Each also reported `saved-entry-lost: configuration-replaces-command`, as 5,274 runs did. Why the probe and the cluster differ was not examined |
+| 3 | The seed replays as a pass | The report has no message for them. By `ViolationReview`, such a run had a probe whose violation the same crash in the whole cluster did not show. Each also reported `saved-entry-lost: configuration-replaces-command`, as 5,274 runs did. That rejected event [stayed in the history](bugs/rejected-configuration-condemns-probes.md) by which the probes were judged |
 
 That loop [spins until a heartbeat is due](bugs/repeated-waits-exhaust-the-loop-budget.md), and the failures include wrong checksums, missing files and gaps in the log, which findings of this night also show.
 So the 30 are probably real failures that any other timing hides. That was not verified. The wait was misjudged because [it was preempted](bugs/preempted-wait-makes-failure-inconclusive.md).
+
+## The audit
+
+The summary counts 34,600 `audit_differences` in 1,185,144 audited probes. Outside a sweep that is no disagreement between two answers. Each small run probes one point that the sample of contexts left out,
+and a difference is such a probe with a state key or a violation that the campaign did not know. A state after a fault that the strategy chose never becomes known, so the count does not fall to zero.
+
+`check --target ratis --seed 7 --time-limit 5m` made 438 runs on two busy cores, with each probe logged:
+
+| Probes | Count | New state key | New violation |
+|---|---|---|---|
+| Of the audit | 435 | 159, 65 of them after a chosen fault | 5 (1.1%) |
+| Of sampled contexts | 17,884 | 4,592 | 178 (1.0%) |
+
+So a skipped point can hide a violation, and in a young campaign it does so as often as a sampled one shows one. That campaign probed 5,763 of 2,327,844 points. Only a sweep tries them all.
 
 ## What stands in the way
 
