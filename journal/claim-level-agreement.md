@@ -5,3 +5,21 @@ A lower claim level may answer "unknown", but never "correct" where `LOG` answer
 Two runs at different levels have different traces, so their answers cannot be paired. `LevelComparison` therefore runs a scenario once, at `LOG`,
 and gives each lower level the events that `ReducedClaimsTarget` would report. Every level then judges the same recoveries: those of the run, and one for each class of loss at each mutating call.
 `ClaimLevelAgreementIT` does that for four mutants.
+
+## Results
+
+The table counts the recoveries whose data `LOG` rejects, by the lower level's answer: correct / unknown / incorrect. No level answered "correct" for voters that `LOG` rejects,
+and none rejected a recovery that `LOG` accepts. `LEADERS` had the counts of `VOTERS` on the scripts.
+
+| Scenarios | `STATE_MACHINE` | `VOTERS` | `MESSAGES` |
+|---|---|---|---|
+| 53 scripts of mutants, before [the fix](bugs/lost-durable-entry-is-answered-correct-below-log-level.md) | 1,841 correct | 1,251 / 656 / 61 | 79 / 656 / 1,233 |
+| The same, after it | 0 / 1,907 / 61 | 0 / 1,907 / 61 | 0 / 735 / 1,233 |
+| The deciding case on each of the 36 catalogue mutants | 0 / 1,294 / 0 | 0 / 1,294 / 0 | 0 / 416 / 878 |
+| 12 generated runs on each of 14 mutants and the good library, at every 25th call | 2 / 2,502 / 3 | 4 / 2,500 / 3 | 0 / 541 / 1,966 |
+
+The last row's "correct" answers are losses of [a leader's own empty entry](bugs/lost-empty-entry-is-answered-correct-below-log-level.md).
+The upgrade mutant's script was left out. A scenario ends at its first violation, and has no second crashes of a sweep.
+
+The cost is in decided answers. Of the deciding case's recoveries that `LOG` accepts, 31% are now unknown at `MESSAGES`, 44% at `VOTERS` and 75% at `STATE_MACHINE`.
+A crash before the sync of a received entry is the common case.

@@ -24,5 +24,4 @@ A row of a sweep combines the answers of all its recoveries. It is unknown if a 
 Taking every received chunk for a possible install was rejected: each old history of the deciding case would have been unknown.
 A first version numbered the commands by their hashes, and so missed the loss of the second of two equal commands.
 
-No event bounds the entries without a command or voters that a leader adds by itself, such as a confirmation of a restarted node. If a library reports one as durable before it has written it,
-its trace and disk equal those of a library that had nothing to lose. Only "unknown" for every recovery would cover that, so the answer stays "correct".
+The loss of [a leader's own empty entry](lost-empty-entry-is-answered-correct-below-log-level.md) remains.

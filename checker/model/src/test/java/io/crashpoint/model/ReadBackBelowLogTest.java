@@ -158,10 +158,10 @@ class ReadBackBelowLogTest {
     Script recovered = new Script(script).recoverNode(B, 1);
     RecoveredState state = new Recovery(recovered, B).createState();
 
-    assertThat(checkRecoveryAtLevel(script, ClaimLevel.LOG, state).data())
+    assertThat(checkRecoveryAtLevel(script, ClaimLevel.LOG, B, state).data())
         .isEqualTo(Answer.INCORRECT);
     for (ClaimLevel level : EnumSet.range(ClaimLevel.STATE_MACHINE, ClaimLevel.MESSAGES)) {
-      assertThat(checkRecoveryAtLevel(script, level, state).data())
+      assertThat(checkRecoveryAtLevel(script, level, B, state).data())
           .as("data at level %s", level)
           .isEqualTo(Answer.UNKNOWN);
     }
@@ -192,6 +192,37 @@ class ReadBackBelowLogTest {
     assertThat(
             checkRecovery(4, 4, states.get(4), VOTERS, new LogEntry(5, 3, 0, null), command).data())
         .isEqualTo(Answer.UNKNOWN);
+  }
+
+  @Test
+  void configurationThatNoNodeAppliedBelowTheSavedIndexIsUnknown() {
+    long digest = Digests.extendState(states.get(4).digest(), UNSAVED_COMMAND);
+    recordEvent(A, new Event.Applied(7, UNSAVED_COMMAND, digest));
+
+    RecoveryCheck check =
+        checkRecovery(
+            4,
+            4,
+            states.get(4),
+            VOTERS,
+            new LogEntry(5, 3, 0, VOTERS),
+            new LogEntry(6, 4, 0, null));
+
+    assertThat(check.data()).isEqualTo(Answer.UNKNOWN);
+  }
+
+  /** Uses its own trace: the leader adds an empty entry, reports it as durable, and loses it. */
+  @Test
+  void lossOfALeadersOwnEmptyEntryIsCorrectBecauseOfOpenBug() {
+    Script script = Script.createCluster().proposeConfiguration(A, null).syncLog(A);
+    script.crashNode(A).startNode(A);
+    RecoveredState state = new Recovery(new Script(script).recoverNode(A, 1), A).createState();
+
+    assertThat(checkRecoveryAtLevel(script, ClaimLevel.LOG, A, state).data())
+        .isEqualTo(Answer.INCORRECT);
+    // The right answer is UNKNOWN.
+    assertThat(checkRecoveryAtLevel(script, ClaimLevel.MESSAGES, A, state).data())
+        .isEqualTo(Answer.CORRECT);
   }
 
   @Test
@@ -293,12 +324,12 @@ class ReadBackBelowLogTest {
   }
 
   private static RecoveryCheck checkRecoveryAtLevel(
-      Script script, ClaimLevel level, RecoveredState state) {
+      Script script, ClaimLevel level, int node, RecoveredState state) {
     var levelValidator =
         new TraceValidator(script.profile.withClaimLevel(level), script.initial, true);
     script.records.forEach(record -> record.sendTo(levelValidator));
     assertThat(levelValidator.getFirstViolation()).isNull();
-    return levelValidator.checkRecovery(levelValidator.captureObligation(B), state);
+    return levelValidator.checkRecovery(levelValidator.captureObligation(node), state);
   }
 
   private static void assertIncorrect(RecoveryCheck check, String cause) {
