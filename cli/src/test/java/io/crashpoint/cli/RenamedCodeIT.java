@@ -2,20 +2,29 @@ package io.crashpoint.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.campaign.CampaignInputs;
+import io.crashpoint.campaign.CampaignRequest;
+import io.crashpoint.campaign.InputReader;
 import io.crashpoint.campaign.finding.BisectCheck;
 import io.crashpoint.campaign.finding.FindingFile;
 import io.crashpoint.campaign.finding.FindingMatcher;
 import io.crashpoint.campaign.finding.FindingRerun;
 import io.crashpoint.campaign.finding.RerunBudget;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.local.LocalCampaign;
 import io.crashpoint.explorer.RunResult;
 import io.crashpoint.explorer.RunTask;
 import io.crashpoint.explorer.SearchState;
 import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.report.EarlierFinding;
 import io.crashpoint.report.FindingStatus;
+import io.crashpoint.report.GateReport;
+import io.crashpoint.report.ReplayCommands;
+import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.config.Option;
+import io.crashpoint.scenario.config.Strategy;
 import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
@@ -79,7 +88,7 @@ class RenamedCodeIT {
         "vote-term-and-candidate-split",
         "vote-write-error-ignored"
       })
-  void noCommandCallsTheBugFixed(String mutant) throws IOException {
+  void noCommandCallsTheBugFixedOrIntroducedAndTheFixIsConfirmed(String mutant) throws Exception {
     Path jar = Launcher.buildMutant(mutant);
     FindingFile file = findFinding(mutant, jar);
 
@@ -93,7 +102,43 @@ class RenamedCodeIT {
               FindingRerun.findRecurrence(
                   renamed, file.parseConfig(), RerunBudget.createUnlimited()))
           .isPresent();
+      assertThat(runGate(renamed, jar, file).originsById().values())
+          .isNotEmpty()
+          .noneMatch(origin -> origin.status() == FindingStatus.INTRODUCED);
     }
+    Path library = TargetBundle.locate(Main.getHome(), "raft", List.of()).libraryJars().get(0);
+    try (Build fixed = ScriptRuns.loadBuild("raft", renameCode(library))) {
+      // One fix removes the storage call of the finding's fault, so no run can confirm it.
+      assertThat(FindingRerun.rerunFinding(fixed, file, Set.of()).earlier().status())
+          .isEqualTo(
+              mutant.equals("vote-term-and-candidate-split")
+                  ? FindingStatus.NOT_REPRODUCED
+                  : FindingStatus.FIXED);
+    }
+  }
+
+  /** Runs the scenario of {@code file} as a merge gate against {@code oldJar}. */
+  private static GateReport runGate(Build build, Path oldJar, FindingFile file) throws Exception {
+    CampaignRequest request =
+        new CampaignRequest(
+            file.parseConfig()
+                .withOption(Option.RUNS, 1L)
+                .withOption(Option.STRATEGY, Strategy.RANDOM),
+            new ReplayCommands("crashpoint", null, List.of()),
+            null,
+            null,
+            Path.of("findings"),
+            1,
+            null,
+            false);
+    CampaignInputs inputs =
+        InputReader.addGate(
+            build,
+            InputReader.readInputs(build, request),
+            TargetBundle.locate(Main.getHome(), "raft", List.of(oldJar)));
+    return new LocalCampaign(build, inputs, 2, progress -> {}, lines -> {})
+        .runCampaign(null)
+        .gate();
   }
 
   @Test
@@ -224,7 +269,7 @@ class RenamedCodeIT {
                 : name;
           }
         };
-    Path renamedJar = directory.resolve("renamed.jar");
+    Path renamedJar = directory.resolve("renamed-" + jar.getFileName());
     try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(renamedJar))) {
       for (ClassNode type : types) {
         ClassWriter writer = new ClassWriter(0);

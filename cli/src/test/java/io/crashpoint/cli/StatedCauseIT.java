@@ -84,6 +84,16 @@ class StatedCauseIT {
   }
 
   @Test
+  void aLongRunNamesItsRuleBeforeItsCauseIsSought() throws IOException {
+    String output =
+        replayScript(
+            "ack-before-log-sync",
+            "clock: {election_timeout: 100ms, heartbeat_interval: 10ms}\nsteps: [{wait: 1h}, {write: 3}, {crash: B}, {restart: B}]");
+
+    assertThat(output).containsSubsequence("note: the run breaks ", "violation[");
+  }
+
+  @Test
   void aFailedSyncIsNoMissingSync() throws IOException {
     String output =
         replayScript(
