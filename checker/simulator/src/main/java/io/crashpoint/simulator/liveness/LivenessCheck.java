@@ -19,6 +19,7 @@ import io.crashpoint.trace.NodeSet;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -177,6 +178,7 @@ public final class LivenessCheck {
     }
     PendingRequests requests = replica.getPendingRequests();
     BooleanSupplier completed = requests.createCompletionCondition();
+    LongSupplier pendingCounter = requests.createPendingCounter();
     BooleanSupplier ended = () -> !replica.isAlive() || completed.getAsBoolean();
     validator.recordPrecondition(Precondition.FINAL_REQUESTS, requests.hasHadRequest());
     // The writes of the first wait are a load, under which a library need not progress. They count
@@ -186,12 +188,28 @@ public final class LivenessCheck {
     WaitResult result =
         progress.judgeAttempt(
             () ->
-                progress.tryUntil(ended, createTrigger(node), triggerMicros)
+                triggerRequests(node, ended, pendingCounter, triggerMicros)
                     || progress.tryUntil(ended, () -> {}, timeoutMicros),
             timeoutMicros);
     if (!result.isCompleted()) {
       reportStall(result, node, Objects.requireNonNull(requests.describeOldest()));
     }
+  }
+
+  /**
+   * Triggers deferred requests until {@code ended} holds, or none completes in {@code
+   * timeoutMicros}. Each request may need a commit of its own, and their number is finite.
+   */
+  private boolean triggerRequests(
+      ClusterNode node, BooleanSupplier ended, LongSupplier pendingCounter, long timeoutMicros) {
+    long pendingCount;
+    do {
+      pendingCount = pendingCounter.getAsLong();
+      if (progress.tryUntil(ended, createTrigger(node), timeoutMicros)) {
+        return true;
+      }
+    } while (pendingCounter.getAsLong() < pendingCount && !context.queue().isHalted());
+    return false;
   }
 
   /** Waits for work that {@code node} may defer. */

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one incarnation that the library has promised to complete, and has not. */
@@ -26,6 +27,12 @@ public final class PendingRequests {
     return namesById.isEmpty()
         ? null
         : "the node did not complete a call of " + namesById.values().iterator().next();
+  }
+
+  /** Returns a function that counts how many of the requests so far are still pending. */
+  public LongSupplier createPendingCounter() {
+    long endId = requestCount;
+    return () -> namesById.keySet().stream().takeWhile(id -> id < endId).count();
   }
 
   /** Returns a condition that holds once all requests so far are complete. */

@@ -22,6 +22,8 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -208,6 +210,35 @@ class LivenessCheckTest {
 
     assertThat(outcome.failureSite()).isEqualTo("the node did not complete a call of read");
     assertThat(writeCount.get()).isBetween(500, 700);
+  }
+
+  /** One round of triggers makes about 600 writes. */
+  @Test
+  void writesOfAWaitContinueWhileTheyCompleteRequests() {
+    Deque<CompletableFuture<Void>> requests = new ArrayDeque<>();
+    FakeTarget target =
+        new FakeTarget(
+            environment -> {
+              for (int index = 0; index < 1_000; index++) {
+                requests.add(new CompletableFuture<>());
+                environment.getObserver().reportRequest("read", requests.getLast());
+              }
+            });
+    RunOutcome outcome =
+        Simulation.runScenario(
+            FakeRuns.TARGET.withTarget(target),
+            FakeRuns.createScenario("steps: [settle]"),
+            new RunListener() {
+              @Override
+              public void onEvent(
+                  long timeMicros, int node, int incarnation, long sequence, Event event) {
+                if (event instanceof Event.WriteAcknowledged && !requests.isEmpty()) {
+                  requests.removeLast().complete(null);
+                }
+              }
+            });
+
+    assertThat(outcome.verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
