@@ -23,7 +23,7 @@ Each figure is one replay of that file with a heap of 1,985 MiB.
 `TransferPacer` counts the estimated bytes of chunks, and the real bytes of TCP segments. It starts after 100 MB and four snapshots, so other traces are unchanged.
 
 Its first version took each chunk to have `snapshot.chunk_bytes`. A library that sends 20 MB in parts of 32 KB, whatever that setting says, would then have needed 300 election timeouts for one correct transfer.
-So a chunk counts at most the target's declared `maxChunkBytes`, and 64 KiB if it declares none.
+A cap at the target's declared `maxChunkBytes` [was not enough](bugs/small-chunks-count-as-repeated-transfers.md), so a chunk now counts only if its sender has read that many bytes.
 
 Pacing at first lasted until the receiver progressed, which [caused a false alarm](bugs/pacing-outlasts-its-fault.md). It now also ends at the start of each wait and after 100 election timeouts.
 
@@ -33,10 +33,10 @@ The [slowest runs that remained](long-tail.md#result) were such livelocks, at 80
 With the pacer, 600 copies last the base timeout of 300 election timeouts. So a wait now ends after that time and 300 transfers without progress (`RepetitionLimit`).
 
 The run above sends 1,641 chunks instead of 2,553. It has three chunks in each transfer. With one, the count falls from about 2,400 to 600; no such run of a real library was at hand to time.
-A slow disk's backlog does not lengthen this limit, so a follower that refuses 300 installs for a minute while it shows no progress is a stall.
+A slow disk's backlog lengthens this limit.
 
 ## What remains
 
 With one group, by the count of 41 copies for each follower, two followers in this livelock just fit in a worker's heap, and three do not. Neither case has been seen.
-A message counts as a whole chunk even if it holds one small file, so the first transfer of many files may be paced. On SOFAJRaft, 100 files in chunks of 4 MiB still pass.
+A snapshot that is sent from memory is not paced, so a sender that also copies and keeps each chunk can exhaust the heap.
 A snapshot of 64 MB in one chunk would not fit either, since no delay grows with a chunk beyond 16 MB.

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,17 @@ class ReadSetTest {
     assertThat(Files.getLastModifiedTime(root.resolve("tmp")).toMillis()).isEqualTo(5_000);
     assertThat(Files.getLastModifiedTime(root.resolve("d")).toMillis()).isEqualTo(5_000);
     assertThat(Files.getLastModifiedTime(root.resolve("d/log")).toMillis()).isZero();
+  }
+
+  @Test
+  void includesASizeThatIsReadAfterTheDeletionOfItsFile() throws IOException {
+    TestDisk recovery = TestDisk.createDurable(FILES);
+    BasicFileAttributes attributes =
+        Files.readAttributes(recovery.getPath("tmp"), BasicFileAttributes.class);
+    recovery.runScript("unlink tmp; fsync .");
+
+    assertThat(attributes.size()).isEqualTo(3);
+    assertThat(createImage("append tmp x").matches(recovery.disk.getReadSet())).isFalse();
   }
 
   @Test

@@ -4,9 +4,11 @@ import io.crashpoint.scenario.config.CoverageGoal;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.EnvironmentSettings;
 import io.crashpoint.simulator.deployment.BuildPayload;
+import io.crashpoint.simulator.network.ChunkMeter;
 import io.crashpoint.simulator.network.DecodedStream;
 import io.crashpoint.simulator.network.Network;
 import io.crashpoint.simulator.network.Packet;
+import io.crashpoint.simulator.node.Incarnation;
 import io.crashpoint.simulator.node.Replica;
 import io.crashpoint.simulator.recording.Recorder;
 import io.crashpoint.simulator.run.RunContext;
@@ -22,6 +24,7 @@ final class NodeTransport implements DecodedStream.Owner {
   private final Network network;
   private final Recorder recorder;
   private final ClusterNode node;
+  private final ChunkMeter chunkMeter;
   private final boolean upgrading;
   private final boolean encoded;
 
@@ -30,6 +33,7 @@ final class NodeTransport implements DecodedStream.Owner {
     this.network = network;
     this.recorder = recorder;
     this.node = node;
+    chunkMeter = new ChunkMeter(context);
     upgrading = context.getSetting(ClusterSettings.UPGRADE_FROM) != 0;
     encoded = context.scenario().settings().getValue(EnvironmentSettings.ENCODED_MESSAGES);
     if (context.target().getTarget().getStreamDecoders() != null) {
@@ -40,7 +44,15 @@ final class NodeTransport implements DecodedStream.Owner {
   void sendMessage(
       GroupMember sender, int receiver, Object payload, Message message, long departureMicros) {
     long messageId = network.createMessageId();
+    Incarnation incarnation = node.findIncarnation();
+    ChunkMeter.Result chunk =
+        message.kind() == Message.Kind.SNAPSHOT_CHUNK && incarnation != null
+            ? chunkMeter.measureChunk(incarnation.getDisk().takeReadByteCount())
+            : ChunkMeter.Result.UNKNOWN;
     if (!sender.getGroup().isDeleted()) {
+      if (chunk == ChunkMeter.Result.OVERESTIMATED) {
+        recorder.getBudget().discountNextChunk(receiver);
+      }
       sender.recordEvent(new Event.MessageSent(messageId, receiver, message));
     }
     Object sent =
@@ -54,7 +66,8 @@ final class NodeTransport implements DecodedStream.Owner {
             receiver,
             sent,
             message),
-        departureMicros);
+        departureMicros,
+        chunk == ChunkMeter.Result.COVERED);
   }
 
   /** Delivers {@code packet} to {@code receiver}, unless its build cannot decode the payload. */

@@ -159,7 +159,7 @@ final class ProgressWait {
     RepetitionLimit transfers =
         new RepetitionLimit(
             RepetitionLimit.MAX_TRANSFER_COUNT,
-            bounds.getMinBoundMicros(),
+            bounds.getMinBoundMicros() + bounds.getBacklogMicros(),
             startMicros,
             cluster.getNetwork().countRepeatedTransfers());
     Runnable poll =

@@ -37,8 +37,17 @@ final class Link {
   /** More messages push the oldest out, which bounds the delay and lets a storm show. */
   static final int MAX_HELD_COUNT = 2_048;
 
-  /** {@code isBulk} marks a part of a transfer, which may take longer than other messages. */
-  record Size(long byteCount, boolean isBulk) {}
+  /**
+   * The size of a message.
+   *
+   * @param isBulk marks a part of a transfer, which may take longer than other messages
+   * @param isMeasured marks such a part whose {@code byteCount} is more than an upper bound
+   */
+  record Size(long byteCount, boolean isBulk, boolean isMeasured) {
+    Size(long byteCount, boolean isBulk) {
+      this(byteCount, isBulk, /* isMeasured= */ isBulk);
+    }
+  }
 
   private record HeldMessage(Size size, long sendMicros, LongConsumer departure) {}
 
@@ -153,7 +162,7 @@ final class Link {
   /** Applies only the limits on bytes. Returns the time at which the last byte leaves. */
   long transmitBytes(Size size, long sendMicros) {
     long startMicros =
-        size.isBulk() ? pacer.delayTransfer(size.byteCount(), sendMicros) : sendMicros;
+        size.isMeasured() ? pacer.delayTransfer(size.byteCount(), sendMicros) : sendMicros;
     if (bytesPerSecond == 0) {
       return startMicros;
     }

@@ -7,7 +7,8 @@ import java.util.function.LongSupplier;
 /**
  * Limits the rate of a {@link Link} that repeats a large transfer without progress. A sender may
  * keep each copy on its heap until a timeout, and an unlimited link carries hundreds in that time.
- * Only the transfer is delayed, so the exchange that repeats it goes on, and a check judges it. See
+ * Only the transfer is delayed, so the exchange that repeats it goes on, and a check judges it. It
+ * counts TCP segments, and the chunks that a {@link ChunkMeter} has confirmed. See
  * journal/repeated-transfers.md.
  */
 final class TransferPacer {
@@ -30,13 +31,7 @@ final class TransferPacer {
   /** The progress mark is too expensive for each TCP segment. */
   private static final long BYTES_PER_SAMPLE = 1 << 20;
 
-  private static final long MAX_SEGMENT_BYTES = 64 << 10;
-
   private final RunContext context;
-
-  /** A library may divide a chunk above its declared limit, and each part must not count as one. */
-  private final long maxMessageBytes;
-
   private final LongSupplier progressMark;
   private long lastProgressMark;
   private long sentBytes;
@@ -50,15 +45,12 @@ final class TransferPacer {
   TransferPacer(RunContext context, LongSupplier progressMark) {
     this.context = context;
     this.progressMark = progressMark;
-    maxMessageBytes =
-        Math.max(MAX_SEGMENT_BYTES, context.target().getTarget().getSizeLimits().maxChunkBytes());
   }
 
   /**
-   * Returns the time at which at most {@code maxBytes} that are sent at {@code sendMicros} leave.
+   * Returns the time at which {@code byteCount} bytes that are sent at {@code sendMicros} leave.
    */
-  long delayTransfer(long maxBytes, long sendMicros) {
-    long byteCount = Math.min(maxBytes, maxMessageBytes);
+  long delayTransfer(long byteCount, long sendMicros) {
     if (paced && sendMicros >= pacingEndMicros) {
       renewCredit();
     }

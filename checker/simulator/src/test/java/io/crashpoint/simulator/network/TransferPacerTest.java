@@ -3,6 +3,7 @@ package io.crashpoint.simulator.network;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.disk.device.PagePool;
+import io.crashpoint.model.Verdict;
 import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.RunOutcome;
@@ -15,12 +16,21 @@ import io.crashpoint.simulator.run.ProgressTracker;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
+import io.crashpoint.target.OperationCallback;
 import io.crashpoint.target.SizeLimits;
+import io.crashpoint.target.Target;
+import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
-import java.util.function.Consumer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class TransferPacerTest {
   private static final int SNAPSHOT_BYTES = 16_000_000;
@@ -28,26 +38,23 @@ class TransferPacerTest {
 
   private long progressMark;
 
-  private static RunContext createContext(int maxChunkBytes, Consumer<NodeEnvironment> startHook) {
-    Scenario small = FakeRuns.createScenario("disk: {latency: 10ms}\nsteps: [settle]");
+  private static RunContext createContext() {
+    return createContext(new FakeTarget(), "disk: {latency: 10ms}\nsteps: [settle]");
+  }
+
+  private static RunContext createContext(Target target, String script) {
+    Scenario small = FakeRuns.createScenario(script);
     Scenario large =
         small.withSettings(
             small
                 .settings()
                 .withValue(ClusterSettings.SNAPSHOT_BYTES, (long) SNAPSHOT_BYTES)
                 .withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, (long) SNAPSHOT_BYTES));
-    ForwardingTarget target =
-        new ForwardingTarget(new FakeTarget(startHook)) {
-          @Override
-          public SizeLimits getSizeLimits() {
-            return new SizeLimits(0, 0, maxChunkBytes, 0);
-          }
-        };
     return RunContext.create(FakeRuns.TARGET.withTarget(target), large, new PagePool(0));
   }
 
-  private Link createLink(int maxChunkBytes) {
-    return new Link(createContext(maxChunkBytes, environment -> {}), () -> progressMark);
+  private Link createLink() {
+    return new Link(createContext(), () -> progressMark);
   }
 
   /** Returns the delay of a chunk that is sent at {@code sendMicros}. */
@@ -57,7 +64,7 @@ class TransferPacerTest {
 
   @Test
   void repeatedTransferIsPacedUntilProgress() {
-    Link link = createLink(SNAPSHOT_BYTES);
+    Link link = createLink();
 
     assertThat(IntStream.range(0, 10).mapToLong(index -> transmitChunk(link, SNAPSHOT_BYTES, 0)))
         .containsOnly(0L);
@@ -75,7 +82,7 @@ class TransferPacerTest {
 
   @Test
   void pacingEndsAfterAHundredElectionTimeouts() {
-    Link link = createLink(SNAPSHOT_BYTES);
+    Link link = createLink();
     for (int index = 0; index < 11; index++) {
       transmitChunk(link, SNAPSHOT_BYTES, 0);
     }
@@ -91,9 +98,7 @@ class TransferPacerTest {
 
   @Test
   void renewedCreditEndsPacing() {
-    Network network =
-        new Network(
-            createContext(SNAPSHOT_BYTES, environment -> {}), new ProgressTracker(5), packet -> {});
+    Network network = new Network(createContext(), new ProgressTracker(5), packet -> {});
     for (int index = 0; index < 11; index++) {
       network.transmitSegment(0, 1, SNAPSHOT_BYTES);
     }
@@ -106,7 +111,7 @@ class TransferPacerTest {
 
   @Test
   void oneTransferOfEachGroupIsNotPaced() {
-    RunContext context = createContext(SNAPSHOT_BYTES, environment -> {});
+    RunContext context = createContext();
     context.startedSteps().recordGroupCount(32);
     Link link = new Link(context, () -> progressMark);
 
@@ -114,33 +119,104 @@ class TransferPacerTest {
         .containsOnly(0L);
   }
 
+  /** One transfer is 16,000 chunks, each of which the setting allows to have 16 MB. */
   @Test
-  void transferInSmallerChunksThanTheSettingIsNotPaced() {
-    Link link = createLink(SizeLimits.UNDECLARED.maxChunkBytes());
-
-    assertThat(IntStream.range(0, 2_000).mapToLong(index -> transmitChunk(link, SNAPSHOT_BYTES, 0)))
-        .containsOnly(0L);
+  void transferInSmallerChunksThanTheSettingIsNoRepetition() {
+    assertThat(runTransfer(/* readBytes= */ 1_000, 16_000).verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test
-  void endlessTransfersAreAStallAfterTheBaseTimeout() {
+  void transferFromMemoryIsNoRepetition() {
+    assertThat(runTransfer(/* readBytes= */ 0, 1_000).verdict()).isEqualTo(Verdict.PASS);
+  }
+
+  /** A refuses writes until B has received {@code chunkCount} chunks, one after another. */
+  private static RunOutcome runTransfer(int readBytes, int chunkCount) {
+    AtomicInteger remainingCount = new AtomicInteger(chunkCount);
+    ForwardingTarget target =
+        new ForwardingTarget(new FakeTarget()) {
+          @Override
+          public SizeLimits getSizeLimits() {
+            return new SizeLimits(0, 0, SNAPSHOT_BYTES, 0);
+          }
+
+          @Override
+          public TargetNode startNode(NodeEnvironment environment) throws IOException {
+            TargetNode node = super.startNode(environment);
+            writeChunkFile(environment, readBytes);
+            return (TargetNode)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {TargetNode.class},
+                    (proxy, method, arguments) -> {
+                      if (method.getName().equals("proposeCommand") && remainingCount.get() > 0) {
+                        if (remainingCount.compareAndSet(chunkCount, chunkCount - 1)) {
+                          sendChunk(environment);
+                        }
+                        ((OperationCallback) arguments[1]).onFailure();
+                        return null;
+                      } else if (!method.getName().equals("receiveMessage")) {
+                        return method.invoke(node, arguments);
+                      } else if (environment.getNodeId() == 1) {
+                        environment.sendMessage(0, "acknowledgement");
+                      } else if (remainingCount.getAndDecrement() > 1) {
+                        sendChunk(environment);
+                      }
+                      return null;
+                    });
+          }
+        };
     RunContext context =
-        createContext(
-            SNAPSHOT_BYTES,
+        createContext(target, "steps: [{change_voters: {to: [A, B], until: requested}}, settle]");
+    return Simulation.runScenario(context, RunListener.NONE, FaultPolicy.NONE, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 300", "100, 350"})
+  void endlessTransfersAreAStallAfterTheBaseTimeoutAndTheBacklog(
+      int writeCount, int expectedTimeoutCount) {
+    FakeTarget target =
+        new FakeTarget(
             environment -> {
               environment.getObserver().reportClaim(new Event.SteppedDown());
+              writeChunkFile(environment, SNAPSHOT_BYTES);
               repeatChunk(environment);
             });
+    String burst = writeCount == 0 ? "" : "{burst: {count: " + writeCount + ", nodes: B}}, ";
+    RunContext context =
+        createContext(
+            target, "disk: {latency: 10ms}\nscripted_steps: 0\nsteps: [" + burst + "settle]");
 
     RunOutcome outcome = Simulation.runScenario(context, RunListener.NONE, FaultPolicy.NONE, false);
 
     assertThat(outcome.violation().message()).contains("within 300 transfers of a snapshot");
     assertThat(context.queue().getNowMicros())
-        .isBetween(context.getElectionTimeouts(300), context.getElectionTimeouts(310));
+        .isBetween(
+            context.getElectionTimeouts(expectedTimeoutCount),
+            context.getElectionTimeouts(expectedTimeoutCount + 10));
   }
 
   private static void repeatChunk(NodeEnvironment environment) {
-    environment.sendMessage(1, "chunk", new Message(Message.Kind.SNAPSHOT_CHUNK, 1, 1, 1, false));
+    sendChunk(environment);
     environment.getProtocolExecutor().schedule(() -> repeatChunk(environment), 100);
+  }
+
+  private static void writeChunkFile(NodeEnvironment environment, int byteCount) {
+    try {
+      Files.write(environment.getDataDirectory().resolve("chunk"), new byte[byteCount]);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
+  }
+
+  private static void sendChunk(NodeEnvironment environment) {
+    try {
+      environment.sendMessage(
+          1,
+          Files.readAllBytes(environment.getDataDirectory().resolve("chunk")).length,
+          new Message(Message.Kind.SNAPSHOT_CHUNK, 1, 1, 1, false));
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 }

@@ -116,6 +116,7 @@ public final class OpenFile {
         volume.getMappingTable().beginStore(target);
       }
     }
+    volume.readByteCount += position - offset;
     return position - offset;
   }
 

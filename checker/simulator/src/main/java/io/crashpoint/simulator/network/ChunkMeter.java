@@ -1,0 +1,50 @@
+package io.crashpoint.simulator.network;
+
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.simulator.run.RunContext;
+
+/**
+ * Compares the snapshot chunks of one node with the bytes that it reads from its disk. A payload is
+ * opaque, and {@code snapshot.chunk_bytes} is only an upper bound on its size.
+ */
+public final class ChunkMeter {
+  /** What the sender's reads show about one chunk. */
+  public enum Result {
+    /**
+     * The reads cover the estimated size of this chunk and of all earlier ones with this result.
+     */
+    COVERED,
+    /** The sender read since its previous chunk, and its chunks are smaller than their estimate. */
+    OVERESTIMATED,
+    /** The sender read nothing for this chunk. */
+    UNKNOWN
+  }
+
+  private final RunContext context;
+
+  /** The bytes that were read and not sent. One chunk may make it negative. */
+  private long unsentBytes;
+
+  public ChunkMeter(RunContext context) {
+    this.context = context;
+  }
+
+  /** Returns the size that the settings allow for a chunk. */
+  static long estimateChunkBytes(RunContext context) {
+    long stateBytes =
+        Math.max(context.getSetting(ClusterSettings.SNAPSHOT_BYTES), context.getValueBytes());
+    return Math.min(context.startedSteps().getSmallestChunkBytes(), stateBytes);
+  }
+
+  /** Counts a chunk whose sender has read {@code readBytes} since its previous one. */
+  public Result measureChunk(long readBytes) {
+    // A sender reads at most one state ahead, so further bytes had another purpose.
+    long stateBytes = context.getSetting(ClusterSettings.SNAPSHOT_BYTES) + context.getValueBytes();
+    unsentBytes = Math.min(unsentBytes + readBytes, stateBytes);
+    if (unsentBytes > 0) {
+      unsentBytes -= estimateChunkBytes(context);
+      return Result.COVERED;
+    }
+    return readBytes > 0 ? Result.OVERESTIMATED : Result.UNKNOWN;
+  }
+}
