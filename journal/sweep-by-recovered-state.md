@@ -114,7 +114,31 @@ A first crash that ran without second crashes runs again if a full audit gives i
 | f0f6de75 with `audit_percent: 100` | 3,437 | 80,154 | 14.2 | 34.5 |
 | With the second pass | 3,449 | 80,154 | 21.6 | 37.2 |
 
-The three libraries above have violations, so they get no second pass; they were not measured again. Second crashes are still chosen by their recovery alone.
+The three libraries above have violations, so they get no second pass; they were not measured again.
+
+## Every distinct second crash
+
+Choosing second crashes by their recovery alone gave [false](bugs/sweep-skips-second-crash-that-changes-only-memory.md) [passes](bugs/sweep-skips-second-crash-that-loses-client-writes.md),
+so the second pass runs all that differ in their disk, promises or next start. It shares none between first crashes, whose peers differ.
+
+`check examples/retained-voter.yaml --seed 5` on the bundled library, on four cores of a busy machine with JDK 17:
+
+| Version | Runs | CPU seconds |
+|---|---|---|
+| 12c83626 | 3,469 | 38 |
+| With every distinct second crash | 41,911 | 197 |
+
+A library with a finding has no second pass, unless the finding is muted or the sweep is in a merge gate. That pass was not run on the large libraries.
+A sample of 2% of their distinct first crashes, with the seed 1, gave these counts:
+
+| Library | Distinct first crashes | Sampled ones that listed second crashes | Second crashes after each |
+|---|---|---|---|
+| Ratis | 3,835 | 17 | 782 |
+| SOFAJRaft | 715 | 15 | 280 |
+| Kafka | 513 | 9 | 392 |
+
+So expect about 200,000 runs for SOFAJRaft and Kafka, and up to 3,000,000 for Ratis, less those after a wrong first recovery. The example's `runs` is now 10,000,000.
+A first crash of both passes runs twice, and the report's count of crashes without a run includes second ones that only the first pass skipped.
 
 ## Against release 0.5.0
 

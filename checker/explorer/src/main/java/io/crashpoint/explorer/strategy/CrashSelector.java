@@ -49,7 +49,7 @@ final class CrashSelector {
    * The runs of a sweep's first crashes.
    *
    * @param omitted the further runs of an audit of every crash; a crash is in both lists if it was
-   *     selected without the second crashes that this audit gives it
+   *     selected, and this audit runs all its second crashes
    */
   record FirstCrashes(List<CorpusCandidate> selected, List<CorpusCandidate> omitted) {}
 
@@ -77,7 +77,7 @@ final class CrashSelector {
   FirstCrashes selectFirstCrashes(
       List<ProbedCrash> crashes, Predicate<ProbedCrash> audited, boolean hasSecondCrashes) {
     IdentityHashMap<ProbedCrash, StateKey> omitted = new IdentityHashMap<>();
-    Set<CrashKey> keys = new HashSet<>();
+    Map<CrashKey, ProbedCrash> lastCrashesByKey = new HashMap<>();
     IdentityHashMap<ProbedCrash, StateKey> unconditional = new IdentityHashMap<>();
     List<RecoveredCrash> recovered = new ArrayList<>();
     for (ProbedCrash crash : crashes) {
@@ -86,12 +86,16 @@ final class CrashSelector {
           hasSecondCrashes || (isComparable(crash.crashPoint()) && cost < MAX_COST)
               ? recoverer.createKey(crash)
               : null;
-      StateKey runKey = key == null || keys.add(key) ? StateKey.NONE : CorpusCandidate.SINGLE_CRASH;
-      omitted.put(crash, runKey);
+      StateKey runKey =
+          key == null || lastCrashesByKey.put(key, crash) == null
+              ? StateKey.NONE
+              : CorpusCandidate.SINGLE_CRASH;
+      omitted.put(crash, CorpusCandidate.SINGLE_CRASH);
       boolean comparable =
           key != null && isComparable(crash.crashPoint()) && addRecovery(crash, key, recovered);
       if (!comparable || audited.test(crash)) {
-        unconditional.put(crash, runKey);
+        unconditional.put(
+            crash, crash.crashPoint().host() == null ? runKey : CorpusCandidate.SINGLE_CRASH);
       }
     }
     IdentityHashMap<ProbedCrash, StateKey> selected = new IdentityHashMap<>();
@@ -113,14 +117,14 @@ final class CrashSelector {
     unconditional.forEach(
         (crash, runKey) ->
             selected.merge(crash, runKey, (old, other) -> old.equals(other) ? old : StateKey.NONE));
-    selected.forEach(
-        (crash, runKey) -> {
-          if (!hasSecondCrashes
-              || runKey.equals(StateKey.NONE)
-              || runKey.equals(omitted.get(crash))) {
-            omitted.remove(crash);
-          }
-        });
+    selected.keySet().forEach(omitted::remove);
+    if (hasSecondCrashes) {
+      // See selectDistinctCrashes. A host's second crashes are all run in the first pass anyway.
+      for (ProbedCrash crash : lastCrashesByKey.values()) {
+        (crash.crashPoint().host() == null ? omitted : selected)
+            .put(crash, CorpusCandidate.ALL_SECOND_CRASHES);
+      }
+    }
     return new FirstCrashes(listCandidates(crashes, selected), listCandidates(crashes, omitted));
   }
 
@@ -208,6 +212,19 @@ final class CrashSelector {
     return smaller.lostEffectHashes().isEmpty()
         ? smaller.crash().crashPoint().address().equals(larger.crash().crashPoint().address())
         : larger.lostEffectHashes().containsAll(smaller.lostEffectHashes());
+  }
+
+  /**
+   * Returns a run for each distinct disk and promises, whatever recovery alone gives: no comparison
+   * covers the memory of the restarted node. Of equal crashes the last is run, because below the
+   * claim level LOG the key lacks promises that the node has made to its peers and clients.
+   */
+  List<CorpusCandidate> selectDistinctCrashes(List<ProbedCrash> crashes) {
+    Map<CrashKey, ProbedCrash> lastCrashesByKey = new HashMap<>();
+    crashes.forEach(crash -> lastCrashesByKey.put(recoverer.createKey(crash), crash));
+    IdentityHashMap<ProbedCrash, StateKey> selected = new IdentityHashMap<>();
+    lastCrashesByKey.values().forEach(crash -> selected.put(crash, StateKey.NONE));
+    return listCandidates(crashes, selected);
   }
 
   /**

@@ -14,8 +14,12 @@ import io.crashpoint.simulator.recording.RunListener;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.RunPosition;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CrashKeyTest {
   /** Below claim level LOG, an acknowledgement is the only bound on the log. */
@@ -45,6 +49,34 @@ class CrashKeyTest {
         });
 
     assertThat(keys).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{jump_clock: {nodes: B, duration: 1h}}",
+        "{reconfigure: {nodes: B, setting: snapshot.chunk_bytes, value: 1KiB}}"
+      })
+  void stepThatChangesTheNextStartChangesTheKey(String step) {
+    Scenario scenario =
+        createExecutor(CORRECT, "steps: [{write: 1}, {catch_up: B}, " + step + ", {write: 1}]")
+            .getScenarioFactory()
+            .createScenario(Schedule.createFresh(0, 1));
+    Set<CrashKey.Restart> restarts = new HashSet<>();
+
+    Simulation.runScenario(
+        CORRECT,
+        scenario,
+        new RunListener() {
+          @Override
+          public void onCrashPoint(CrashPoint point) {
+            if (point.address().node() == 1) {
+              restarts.add(createKey(point).restart());
+            }
+          }
+        });
+
+    assertThat(restarts).hasSize(2);
   }
 
   private static CrashKey.Promises createKey(CrashPoint point) {

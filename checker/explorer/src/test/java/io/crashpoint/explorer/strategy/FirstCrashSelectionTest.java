@@ -6,6 +6,7 @@ import static io.crashpoint.explorer.TestTargets.executeFirstRun;
 import static io.crashpoint.explorer.TestTargets.syncPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.LossKind;
 import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunResult;
@@ -22,6 +23,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Fault;
 import io.crashpoint.target.ForwardingTarget;
@@ -176,6 +178,29 @@ class FirstCrashSelectionTest {
         .map(faults -> faults.get(0))
         .containsExactlyInAnyOrderElementsOf(listFaults(CORRECT, 100));
     assertThat(totals.getCrashPoints().reusedRecoveries()).isZero();
+  }
+
+  @Test
+  void lastOfSeveralEqualFirstCrashesGetsAllSecondCrashes() {
+    LoadedTarget target =
+        createTarget(
+            directory -> {
+              Files.readAllBytes(directory.resolve("old"));
+              Files.delete(directory.resolve("old"));
+            },
+            directory -> {});
+    RunTask audit =
+        new RunTask(1, Schedule.createFresh(0, 1), CorpusCandidate.FULL_AUDIT.classHash());
+
+    assertThat(
+            createExecutor(target, CONFIG.formatted(true, 0))
+                .executeRun(audit, new SearchState())
+                .corpusCandidates())
+        .filteredOn(candidate -> candidate.stateKey().equals(CorpusCandidate.ALL_SECOND_CRASHES))
+        .map(candidate -> candidate.fault().address())
+        .filteredOn(address -> address.role().equals("old"))
+        .map(CallAddress::call)
+        .containsOnly(CallKind.DELETE);
   }
 
   @ParameterizedTest

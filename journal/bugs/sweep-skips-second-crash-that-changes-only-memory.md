@@ -1,0 +1,23 @@
+# A sweep passes a library that fails after a second crash in its recovery
+
+- State: fixed
+- Found by: a tester of what the search skips
+- Test: `SecondPassTest.secondCrashThatChangesOnlyTheMemoryOfTheNextIncarnationIsRun`, `CrashKeyTest.stepThatChangesTheNextStartChangesTheKey`
+
+## Symptom
+
+A mutant's recovery leaves a marker if it crashes. The next recovery then reports the right state and leaves the right files, but the node fails at its first append.
+The deciding case passed it with the seed 5, also with `sweep.audit_percent: 100`. Release 0.5.0 rejected it.
+
+## Cause
+
+A second crash got a run only for a new pair of state and files, and an idempotent recovery ends at one pair. Only a random audit could show a defect in the node's memory.
+The second pass restored the omitted first crashes, and no second ones.
+
+Three more shortcuts could decide a pass. Recoveries were shared between restart times, a crash that failed alone got one run for all first crashes,
+and `CrashKey` lacked the next start's build, settings and clock offset.
+
+## Fix
+
+In the [second pass](../sweep-by-recovered-state.md#every-distinct-second-crash), the cluster runs every distinct second crash after each distinct first one. No recovery alone replaces a run there,
+and the key has the next start. Adding a recovery's calls to the old key was rejected: two paths can make the same calls.
