@@ -131,6 +131,23 @@ class MissingEvidenceIT {
   @Test
   void aPassWithoutAPropertyWithAComputedNameIsNoFix() throws IOException {
     String condition = "Boolean.getBoolean(\"STRICT_MODE\".toLowerCase(java.util.Locale.ROOT))";
+
+    assertThat(replayWithoutProperty(condition).assertStatus(3).output())
+        .contains("the system properties [strict_mode]");
+  }
+
+  @Test
+  void aPassWithoutAnIteratedPropertyReadsAsAFixBecauseOfOpenBug() throws IOException {
+    Launcher.Result result =
+        replayWithoutProperty(
+            "System.getProperties().stringPropertyNames().stream().anyMatch(\"STRICT_MODE\"::equalsIgnoreCase)");
+
+    ExpectedFailure.expectFailure(
+        "iterated-property-reads-as-fixed", "but was: 0", () -> result.assertStatus(3));
+  }
+
+  /** Replays a finding that needs {@code condition} on another build that still has its bug. */
+  private Launcher.Result replayWithoutProperty(String condition) throws IOException {
     Launcher recorder =
         new Launcher(
             directory,
@@ -144,13 +161,7 @@ class MissingEvidenceIT {
     String file =
         "out/findings/" + recorder.readSummary("out").at("/findings/0/id").asText() + ".yaml";
     Path laterLibrary = recorder.buildFailingRecovery("entries != null && " + condition);
-
-    assertThat(
-            new Launcher(directory)
-                .runCommand("replay", file, "--library", laterLibrary)
-                .assertStatus(3)
-                .output())
-        .contains("the system properties [strict_mode]");
+    return new Launcher(directory).runCommand("replay", file, "--library", laterLibrary);
   }
 
   @Test
