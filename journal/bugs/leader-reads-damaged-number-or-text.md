@@ -39,4 +39,4 @@ A replica needs the disk space of `ledger.db` once more, 64 MiB more page cache,
 | Disk of a member at the end | 205 to 230 MiB | 285 to 289 MiB |
 | The mirror's share of the leader's CPU time, in the first minute | | 3% |
 
-Both audits were clean. Four cores could not connect 10,000 workers, so that size is not measured here.
+Both audits were clean. With 10,000 workers, both versions overloaded those cores. In 230 s, the old one stored 25,947 results, and the new one 4,800 and 40,003, so these runs show no cost or gain.
