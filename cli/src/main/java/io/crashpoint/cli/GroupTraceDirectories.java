@@ -50,6 +50,18 @@ final class GroupTraceDirectories implements Closeable {
     }
   }
 
+  /** Deletes the groups that an instance of this class has written to {@code directory}. */
+  static void deleteGroups(Path directory) throws IOException {
+    for (Path group : listGroups(directory)) {
+      try (Stream<Path> files = Files.list(group)) {
+        for (Path file : files.toList()) {
+          Files.delete(file);
+        }
+      }
+      Files.delete(group);
+    }
+  }
+
   EventSink getWriter(GroupTrace trace) {
     return writersByGroup.computeIfAbsent(trace.getName(), name -> createWriter(trace));
   }

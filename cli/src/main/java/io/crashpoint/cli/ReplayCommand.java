@@ -225,6 +225,9 @@ final class ReplayCommand implements Callable<Integer> {
         inconclusiveReason = recurrence.description();
         if (recurrence.scenario() != null) {
           specification.commandLine().getErr().println("note: " + recurrence.description());
+          if (traceDirectory != null && scenario.settings().hasSeveralGroups()) {
+            GroupTraceDirectories.deleteGroups(traceDirectory);
+          }
           scenario = recurrence.scenario();
           evidence = runScenario(build, scenario);
         }

@@ -320,6 +320,29 @@ class SeveralGroupsIT {
   }
 
   @Test
+  void traceOutputHoldsTheRunThatReplacesAPassingOne() throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("ack-before-log-sync");
+    String script =
+        """
+        cluster: {groups: 2}
+        steps: [{write: 3}, {crash: {nodes: all, kind: power-loss, loss: all}}, {write: 3}]
+        """;
+    int seed = 0;
+    do {
+      assertThat(++seed).as("seeds until one run passes").isLessThan(20);
+      launcher.writeFile("run.yaml", script + "scenario_seed: " + seed);
+    } while (launcher.runCommand("replay", "run.yaml", "--library", mutant).status() != 0);
+    launcher.writeFile("run.yaml", script + "seed: " + seed);
+
+    Launcher.Result result =
+        launcher.runCommand("replay", "run.yaml", "--library", mutant, "--trace-output", "trace");
+
+    assertThat(result.assertStatus(1).errors()).contains("is replayed instead");
+    launcher.runCommand("validate", "trace").assertStatus(1);
+  }
+
+  @Test
   void findingOfALibraryBugShrinksToTwoGroupsAndReplays() throws IOException {
     Launcher launcher = new Launcher(directory);
     Path mutant = Launcher.buildMutant("ack-before-log-sync");
