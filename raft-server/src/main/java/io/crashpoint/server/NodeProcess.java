@@ -53,6 +53,7 @@ public record NodeProcess(
   private static final Duration EXIT_FLUSH_TIMEOUT = Duration.ofSeconds(2);
 
   /** Runs the node until it stops itself, and returns the cause. The process must then exit. */
+  @SuppressWarnings("try") // The locks are only held.
   public Throwable runNode() throws IOException {
     ClusterConfig config = directory.readConfig();
     int nodeId = NodeNames.parseName(nodeName);
@@ -62,14 +63,25 @@ public record NodeProcess(
           "node " + nodeName + " has no address in " + directory.getConfigFile());
     }
     Path lockFile = directory.path().resolve(NodeNames.formatName(nodeId) + ".lock");
-    try (FileChannel lockChannel =
-        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      if (lockChannel.tryLock() == null) {
-        throw new IllegalArgumentException(
-            "node " + nodeName + " is already running: " + lockFile + " is locked");
-      }
+    // Another --data path can lead to the same node directory, so that has a lock of its own.
+    try (FileChannel unusedNameLock = lockFile(lockFile);
+        FileChannel unusedDirectoryLock =
+            lockFile(
+                PrivateDirectories.createDirectory(directory.getNodeDirectory(nodeId))
+                    .resolve("server-lock"))) {
       return startNode(config, nodeId, address).waitForFailure();
     }
+  }
+
+  private FileChannel lockFile(Path file) throws IOException {
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IllegalArgumentException(
+          "node " + nodeName + " is already running: " + file + " is locked");
+    }
+    return channel;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The periodic tasks run until the process ends.
@@ -78,7 +90,7 @@ public record NodeProcess(
     AccessToken token = AccessToken.readFile(directory.getTokenFile());
     AccessToken peerKey = AccessToken.readFile(directory.getPeerKeyFile());
     UUID clusterId = ClusterIdentity.getClusterId(config, peerKey);
-    Path nodeDirectory = PrivateDirectories.createDirectory(directory.getNodeDirectory(nodeId));
+    Path nodeDirectory = directory.getNodeDirectory(nodeId);
     ClusterIdentity.verifyDirectory(nodeDirectory, clusterId);
     CopyDetector copyDetector = new CopyDetector(nodeDirectory);
     copyDetector.markCopyAsLost();

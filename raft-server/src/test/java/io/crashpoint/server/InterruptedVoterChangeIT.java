@@ -22,7 +22,24 @@ class InterruptedVoterChangeIT {
       cluster.killNodes(0, 1, 2);
       cluster.startNodes(0, 1, 2);
 
+      cluster.waitUntilConfirmed(0, 1, 2);
+      int leaderId = cluster.waitForLeader(0);
+      assertThat(cluster.sendRequest(leaderId, "PUT", "/v1/voters", "A,B").statusCode())
+          .isEqualTo(409);
+      assertThat(cluster.retryRequest(leaderId, "GET", "/v1/status", ""))
+          .contains("\"learners\":[\"D\"]");
+
       assertThat(cluster.retryRequest(0, "PUT", "/v1/voters", "A,B,C")).contains("\"learners\":[]");
+
+      FutureTask<?> first =
+          new FutureTask<>(() -> cluster.sendRequest(leaderId, "PUT", "/v1/voters", "A,B,C,D"));
+      new Thread(first).start();
+      cluster.waitForStatus(
+          leaderId, "D is a learner", status -> !status.get("learners").isEmpty());
+      cluster.startNodes(3);
+      assertThat(cluster.sendRequest(leaderId, "PUT", "/v1/voters", "A,B,C,D").statusCode())
+          .as("a repetition waits for the pending change")
+          .isEqualTo(200);
     }
   }
 }

@@ -9,7 +9,8 @@ import java.util.UUID;
  * @param lastIndex the last intact entry, committed or not
  * @param commitIndex the last entry that the directory proves committed; later ones may be too
  * @param missingEntryCount the entries after {@code lastIndex} that the node had synced. It is 0
- *     unless the end of the log is damaged, or the files were copied while the node ran
+ *     unless the log is damaged, or the files were copied while the node ran. It is also 0 if
+ *     damage hides the number, which an export reports as a loss
  */
 public record DirectorySummary(
     Path directory,

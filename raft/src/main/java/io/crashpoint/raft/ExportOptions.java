@@ -12,7 +12,7 @@ import java.util.function.Consumer;
  * @param lossHandler runs if a directory lacks entries that it had synced, and the backup may lack
  *     them too
  * @param warningHandler runs if a snapshot of an earlier release hides whether two directories have
- *     the same history
+ *     the same history, or if every directory is {@link StorageStatus#LOST}
  */
 public record ExportOptions(
     UUID assumedClusterId, Consumer<String> lossHandler, Consumer<String> warningHandler) {

@@ -84,7 +84,8 @@ public interface RaftNode {
 
   /**
    * Adds the new voters as learners, waits until they have caught up, then commits the joint and
-   * the final configuration. Leader only, one membership change at a time.
+   * the final configuration. Leader only, one membership change at a time. It is abandoned once the
+   * new voters have made no progress for {@code catchUpTimeoutMillis}.
    *
    * <p>A change needs at least three {@code voters}. A group of one voter keeps that voter for
    * life.

@@ -11,7 +11,8 @@ package io.crashpoint.raft;
  * @param pipelineDepth unacknowledged append requests for one peer
  * @param heartbeatIntervalMillis the period of a leader's heartbeats
  * @param electionTimeoutMillis the minimum election timeout; the maximum is twice as long
- * @param catchUpTimeoutMillis how long a voter change waits for new voters before it is abandoned
+ * @param catchUpTimeoutMillis how long a voter change waits without progress of its new voters
+ *     before it is abandoned
  * @param preVote whether a node polls the voters before it increments its term. After a start it
  *     does so in any case, until it has heard from a leader or a quorum
  * @param maxBacklogBytes the limit of each of: the entries kept behind a snapshot, the entries that

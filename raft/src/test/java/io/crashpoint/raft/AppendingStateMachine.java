@@ -13,6 +13,9 @@ final class AppendingStateMachine implements StateMachine {
 
   private final ByteArrayOutputStream state = new ByteArrayOutputStream();
 
+  /** Replaces the result of a command. */
+  UnaryOperator<byte[]> resultDecorator = UnaryOperator.identity();
+
   UnaryOperator<SnapshotSource> sourceDecorator = UnaryOperator.identity();
 
   String getText() {
@@ -26,7 +29,7 @@ final class AppendingStateMachine implements StateMachine {
     byte[] result = command.payload().clone();
     // A state machine owns the payload, so this must not reach the log.
     Arrays.fill(command.payload(), (byte) '?');
-    return result;
+    return resultDecorator.apply(result);
   }
 
   @Override

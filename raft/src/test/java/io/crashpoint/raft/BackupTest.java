@@ -9,6 +9,7 @@ import io.crashpoint.raft.internal.storage.CorruptStorageException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.SequenceInputStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -234,6 +235,49 @@ class BackupTest {
 
     assertThat(node).doesNotExist();
     assertThat(file).hasBinaryContent(original);
+  }
+
+  @Test
+  void backupNeverPublishesFileOfOverlappingCall() throws IOException {
+    cluster.close();
+    exportNodes(A);
+    byte[] original = Files.readAllBytes(file);
+    List<Path> temporaryFiles = new ArrayList<>();
+    for (int callCount = 0; callCount < 2; callCount++) {
+      // The first read of the last stream follows the creation of the temporary file.
+      InputStream observer =
+          new InputStream() {
+            @Override
+            public int read() throws IOException {
+              TestFiles.listTree(directory).stream()
+                  .filter(path -> path.toString().endsWith(".tmp"))
+                  .forEach(temporaryFiles::add);
+              Backups.saveBackup(new ByteArrayInputStream(original), file);
+              return -1;
+            }
+          };
+      InputStream backup =
+          new SequenceInputStream(new ByteArrayInputStream(new byte[1 << 20]), observer);
+      assertThatThrownBy(() -> Backups.saveBackup(backup, file)).isInstanceOf(IOException.class);
+    }
+
+    assertThat(temporaryFiles).hasSize(2).doesNotHaveDuplicates().noneMatch(Files::exists);
+    assertThat(file).hasBinaryContent(original);
+  }
+
+  @Test
+  void startDoesNotPreventRepetitionOfInterruptedRestore() throws IOException {
+    cluster.close();
+    exportNodes(A);
+    try (TestCluster restored =
+        new TestCluster(directory.resolve("new"), TestCluster.SETTINGS, 0, 0)) {
+      Path node = restored.getDirectory(B);
+      Backups.restoreBackup(file, NEW_ID, B, node, NEW_VOTERS);
+      Files.move(node.resolve("hard-state"), node.resolve("format.tmp"));
+      assertThat(restored.startNode(B).failure).hasMessageContaining("hard state is missing");
+    }
+
+    assertRestoredText("a");
   }
 
   @Test

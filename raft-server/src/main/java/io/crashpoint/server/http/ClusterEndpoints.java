@@ -13,11 +13,14 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/status}, {@code /v1/voters} and {@code /v1/snapshot}. */
 final class ClusterEndpoints {
   private final KeyValueNode node;
   private final AddressResolver addresses;
+  private @Nullable CompletableFuture<Configuration> pendingChange;
+  private NodeSet pendingVoters = NodeSet.EMPTY;
 
   ClusterEndpoints(KeyValueNode node, AddressResolver addresses) {
     this.node = node;
@@ -52,16 +55,32 @@ final class ClusterEndpoints {
             400, "node " + NodeNames.formatName(voterId) + " has no address in cluster.json");
       }
     }
-    RaftNode raftNode = node.getRaftNode();
-    return raftNode
-        .getStatus()
-        .thenApply(status -> status.configuration().learners().withoutAll(voters))
-        .thenCompose(learners -> LearnerRemover.removeLearners(raftNode, learners))
-        .thenCompose(result -> raftNode.changeVoters(voters))
+    return startOrJoinChange(voters)
         .thenApply(
             configuration ->
                 ApiResponse.createJson(
                     200, addConfiguration(ApiResponse.createObject(), configuration)));
+  }
+
+  /** A catch-up can outlast a request, so a repeated request waits for the same change. */
+  private synchronized CompletableFuture<Configuration> startOrJoinChange(NodeSet voters) {
+    if (pendingChange != null && !pendingChange.isDone() && voters.equals(pendingVoters)) {
+      return pendingChange;
+    }
+    CompletableFuture<Configuration> change =
+        node.getRaftNode().changeVoters(voters).thenCompose(this::removeLearners);
+    if (pendingChange == null || pendingChange.isDone()) {
+      pendingChange = change;
+      pendingVoters = voters;
+    }
+    return change;
+  }
+
+  /** The voters have changed, so a failure is no error. {@link LearnerRemover} repeats it later. */
+  private CompletableFuture<Configuration> removeLearners(Configuration configuration) {
+    return LearnerRemover.removeLearners(node.getRaftNode(), configuration.learners())
+        .handle(
+            (result, failure) -> result instanceof Configuration newest ? newest : configuration);
   }
 
   private ApiResponse describeStatus(NodeStatus status) {

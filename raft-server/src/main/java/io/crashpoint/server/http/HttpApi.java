@@ -29,7 +29,7 @@ public final class HttpApi {
   private static final String KEY_PREFIX = "/v1/keys/";
   private static final Duration KEY_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Longer than the library waits for new voters. */
+  /** Longer than the library waits for new voters that make no progress. */
   private static final Duration ADMINISTRATION_TIMEOUT = Duration.ofSeconds(90);
 
   private final KeyEndpoints keys;

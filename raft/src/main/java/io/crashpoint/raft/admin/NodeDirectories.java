@@ -49,7 +49,8 @@ public final class NodeDirectories {
 
   /**
    * Declares that {@code directory} may be an old copy. The node is {@link StorageStatus#LOST}
-   * until it has caught up from the other voters, even if the copy names no other voter.
+   * until it has caught up from the other voters, even if the copy names no other voter. An export
+   * still reports the synced entries that the copy lacks, also after a start.
    */
   public static void markLost(Path directory) throws IOException {
     OfflineStorage.markLost(directory);

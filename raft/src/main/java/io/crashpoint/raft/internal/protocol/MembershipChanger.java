@@ -4,7 +4,10 @@ import io.crashpoint.raft.Configuration;
 import io.crashpoint.raft.NodeSet;
 import io.crashpoint.raft.RaftException;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +19,17 @@ import org.jspecify.annotations.Nullable;
  * inherits.
  */
 final class MembershipChanger {
+  /** The highest values that a new voter has reached during a change. */
+  private record Progress(long matchIndex, long snapshotOffset) {}
+
   private static final class Change {
     final CompletableFuture<Configuration> future;
 
     /** Maps the configuration at which the change starts to the one at which it is complete. */
     final UnaryOperator<Configuration> targetFunction;
 
-    final long deadlineMillis;
+    final Map<Integer, Progress> progressOfNode = new TreeMap<>();
+    long deadlineMillis;
     @Nullable Configuration original;
     long catchUpIndex;
     boolean abandoned;
@@ -39,9 +46,12 @@ final class MembershipChanger {
 
   private final Replica replica;
   private final IntToLongFunction matchIndexOfNode;
+  private final IntFunction<PeerReplicator> peerOfNode;
   private @Nullable Change change;
 
-  MembershipChanger(Replica replica, IntToLongFunction matchIndexOfNode) {
+  MembershipChanger(
+      Replica replica, IntToLongFunction matchIndexOfNode, IntFunction<PeerReplicator> peerOfNode) {
+    this.peerOfNode = peerOfNode;
     this.replica = replica;
     this.matchIndexOfNode = matchIndexOfNode;
   }
@@ -118,8 +128,30 @@ final class MembershipChanger {
     if (haveCaughtUp(newVoters, pending.catchUpIndex) && hasServingMajority(target.voters())) {
       return new Configuration(target.voters(), current.voters(), target.learners());
     }
-    pending.abandoned = replica.context().getTimeMillis() >= pending.deadlineMillis;
+    pending.abandoned = isStalled(pending, newVoters);
     return null;
+  }
+
+  /**
+   * Returns whether none of {@code newVoters} has advanced for {@code catchUpTimeoutMillis}. What a
+   * node receives again, or beyond the catch-up index, is no progress, so every change ends.
+   */
+  private boolean isStalled(Change pending, NodeSet newVoters) {
+    long timeMillis = replica.context().getTimeMillis();
+    for (int nodeId : newVoters.toArray()) {
+      PeerReplicator peer = peerOfNode.apply(nodeId);
+      Progress previous = pending.progressOfNode.getOrDefault(nodeId, new Progress(0, 0));
+      Progress progress =
+          new Progress(
+              Math.max(previous.matchIndex(), Math.min(peer.getMatchIndex(), pending.catchUpIndex)),
+              Math.max(previous.snapshotOffset(), peer.getSnapshotOffset()));
+      if (progress.matchIndex() > previous.matchIndex()
+          || progress.snapshotOffset() > previous.snapshotOffset()) {
+        pending.progressOfNode.put(nodeId, progress);
+        pending.deadlineMillis = timeMillis + replica.getSettings().catchUpTimeoutMillis();
+      }
+    }
+    return timeMillis >= pending.deadlineMillis;
   }
 
   private boolean haveCaughtUp(NodeSet nodes, long index) {

@@ -30,7 +30,10 @@ public final class DirectoryExport implements Closeable {
   private final Path directory;
   private final OfflineStorage offline;
 
-  private record Content(DirectorySummary summary, long term, StoredHistory history) {}
+  private record Content(DirectorySummary summary, SyncedEnd syncedEnd, StoredHistory history) {}
+
+  /** Bounds the entries that a node had synced. One that is {@code lost} had others before. */
+  private record SyncedEnd(long index, long term, boolean lost) {}
 
   private DirectoryExport(Path directory) {
     this.directory = directory;
@@ -48,12 +51,12 @@ public final class DirectoryExport implements Closeable {
   public static DirectorySummary exportDirectories(
       List<Path> directories, Path file, ExportOptions options) throws IOException {
     List<DirectorySummary> summaries = new ArrayList<>();
-    Map<Path, Long> terms = new HashMap<>();
+    Map<Path, SyncedEnd> ends = new HashMap<>();
     visitContents(
         directories,
         content -> {
           summaries.add(content.summary());
-          terms.put(content.summary().directory(), content.term());
+          ends.put(content.summary().directory(), content.syncedEnd());
         });
     DirectorySummary newest =
         summaries.stream()
@@ -67,7 +70,16 @@ public final class DirectoryExport implements Closeable {
         requireSameHistory(content, other);
       }
       for (DirectorySummary other : summaries) {
-        reportDoubts(content, other, Objects.requireNonNull(terms.get(other.directory())), options);
+        reportDoubts(content, other, Objects.requireNonNull(ends.get(other.directory())), options);
+      }
+      if (ends.values().stream().allMatch(SyncedEnd::lost)) {
+        options
+            .warningHandler()
+            .accept(
+                "each of "
+                    + directories
+                    + " is lost: it is a copy, or was emptied and has not caught up. The backup"
+                    + " lacks any write that only the original directories hold");
       }
       SnapshotReader snapshot = history.snapshot();
       long snapshotIndex = snapshot == null ? 0 : snapshot.getMetadata().index();
@@ -153,11 +165,11 @@ public final class DirectoryExport implements Closeable {
     }
   }
 
-  /** {@code otherTerm} is that of the hard state, which no lost entry of {@code other} exceeds. */
   private static void reportDoubts(
-      Content newest, DirectorySummary other, long otherTerm, ExportOptions options) {
+      Content newest, DirectorySummary other, SyncedEnd otherEnd, ExportOptions options) {
     DirectorySummary exported = newest.summary();
-    long syncedIndex = other.lastIndex() + other.missingEntryCount();
+    long syncedIndex = otherEnd.index();
+    long otherTerm = otherEnd.term();
     boolean superseded =
         syncedIndex <= exported.commitIndex()
             || otherTerm < exported.lastTerm()
@@ -170,6 +182,15 @@ public final class DirectoryExport implements Closeable {
                   + " lacks its last "
                   + other.missingEntryCount()
                   + " synced entries, and no other directory replaces them: its log is damaged, or was copied while the node ran");
+    }
+    if (syncedIndex == OfflineStorage.UNKNOWN_INDEX && !superseded) {
+      options
+          .lossHandler()
+          .accept(
+              other.directory()
+                  + " may lack synced entries after index "
+                  + other.lastIndex()
+                  + ": its acknowledged-index is missing, damaged or older than its damaged log");
     }
     if (!newest.history().isTermKnown(other.commitIndex())) {
       options
@@ -201,22 +222,15 @@ public final class DirectoryExport implements Closeable {
     NodeStorage storage = offline.getStorage();
     storage.lockDirectoryForReading();
     HardState state = offline.readHardState();
-    List<StoredHistory> histories = new ArrayList<>();
-    storage.readHistory(state, histories::add);
-    offline.runSteps();
-    StoredHistory history = histories.get(0);
-    storage.getLog().readAcknowledgedIndex();
+    OfflineStorage.Inspection inspection = offline.inspectHistory(state);
+    StoredHistory history = inspection.history();
     long lastIndex = history.getLastIndex();
     SnapshotReader snapshot = history.snapshot();
     long commitIndex =
         Math.max(
             Math.min(state.commitIndex(), lastIndex),
             snapshot == null ? 0 : snapshot.getMetadata().index());
-    // After an interrupted install, a complete log can go beyond the snapshot that replaces it.
-    long syncedIndex = storage.getLog().getIntactAcknowledgedIndex();
-    long acknowledgedIndex =
-        Math.max(
-            state.commitIndex(), syncedIndex > storage.getLog().getLastIndex() ? syncedIndex : 0);
+    long syncedIndex = inspection.syncedIndex();
     return new Content(
         new DirectorySummary(
             directory,
@@ -225,8 +239,8 @@ public final class DirectoryExport implements Closeable {
             history.getTerm(lastIndex),
             commitIndex,
             history.getTerm(commitIndex),
-            Math.max(0, acknowledgedIndex - lastIndex)),
-        state.term(),
+            syncedIndex == OfflineStorage.UNKNOWN_INDEX ? 0 : Math.max(0, syncedIndex - lastIndex)),
+        new SyncedEnd(syncedIndex, state.term(), state.stamp().catchingUp()),
         history);
   }
 

@@ -43,6 +43,13 @@ final class RecoveredEntries {
     }
   }
 
+  void removeEntries() {
+    entries.clear();
+    lastDroppedEntry = null;
+    bytesBehindSnapshot = 0;
+    lastTerm = -1;
+  }
+
   StoredHistory createHistory(@Nullable SnapshotReader snapshot, Segment firstSegment) {
     return new StoredHistory(
         snapshot,
