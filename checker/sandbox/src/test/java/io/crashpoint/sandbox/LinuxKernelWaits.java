@@ -25,16 +25,22 @@ final class LinuxKernelWaits implements CallLog.KernelWaits {
 
   @Override
   public void waitForDelivery() throws Exception {
-    // A FIN or a reset of a closed socket shows only in the backlog of a processor.
-    int processorCount = readRows("softnet_stat").size();
-    for (int index = 0; index < processorCount; index++) {
-      while (!readRows("softnet_stat").get(index)[BACKLOG_COLUMN].matches("0+")) {
-        Thread.sleep(1);
-      }
-    }
+    waitForBacklog();
     // A segment that a full receiver has dropped stays unacknowledged until the program reads.
     for (int count = 0; count < MAX_POLL_COUNT && hasUnacknowledgedSegment(); count++) {
       Thread.sleep(1);
+    }
+  }
+
+  /** A FIN or a reset of a closed socket shows only in the backlog of a processor. */
+  @Override
+  public void waitForBacklog() throws Exception {
+    List<String[]> rows = readRows("softnet_stat");
+    for (int index = 0; index < rows.size(); index++) {
+      while (!rows.get(index)[BACKLOG_COLUMN].matches("0+")) {
+        Thread.sleep(1);
+        rows = readRows("softnet_stat");
+      }
     }
   }
 

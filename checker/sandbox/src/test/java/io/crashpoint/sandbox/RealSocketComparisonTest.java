@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.sandbox.fixture.CallLog;
 import io.crashpoint.sandbox.fixture.ChannelPrograms;
+import io.crashpoint.sandbox.fixture.RandomSocketProgram;
 import io.crashpoint.sandbox.fixture.SelectorPrograms;
 import io.crashpoint.sandbox.fixture.SocketPrograms;
 import io.crashpoint.sandbox.runtime.ThreadMode;
@@ -11,6 +12,8 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -59,5 +62,25 @@ class RealSocketComparisonTest {
 
     assertThat(expected.toString()).contains(": ");
     assertThat(actual.toString()).as(program).isEqualTo(expected.toString());
+  }
+
+  static LongStream listSeeds() {
+    long firstSeed = Long.getLong("crashpoint.seed", 1);
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("crashpoint.seedCount", 100));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void randomProgramHasResultsOfRealLoopback(long seed) throws Exception {
+    List<String> expected = RandomSocketProgram.runProgram(seed);
+    List<?> actual =
+        (List<?>) new FixtureNode(1).callMethod(target, "RandomSocketProgram.runProgram", seed);
+
+    for (int index = 0; index < expected.size(); index++) {
+      assertThat(actual.get(index))
+          .as("seed %s after %s", seed, expected.subList(0, index))
+          .isEqualTo(expected.get(index));
+    }
+    assertThat(actual).hasSameSizeAs(expected);
   }
 }

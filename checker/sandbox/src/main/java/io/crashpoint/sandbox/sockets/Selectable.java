@@ -8,4 +8,9 @@ interface Selectable {
 
   /** Returns the operations of {@link java.nio.channels.SelectionKey} that would not block. */
   int getReadyOperations();
+
+  /** Returns whether {@code poll} reports {@code POLLHUP} or {@code POLLERR}. */
+  default boolean isHungUp() {
+    return false;
+  }
 }

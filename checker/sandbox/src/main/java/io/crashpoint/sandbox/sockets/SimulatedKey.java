@@ -92,8 +92,8 @@ final class SimulatedKey extends AbstractSelectionKey {
    */
   boolean updateReadySet(int operations, boolean replace) {
     int previousOperations = replace ? 0 : readyOperations;
-    readyOperations = previousOperations | operations;
-    return readyOperations != previousOperations;
+    readyOperations = channel.isHungUp() ? operations : previousOperations | operations;
+    return (operations & ~previousOperations) != 0;
   }
 
   /** Completes the close of a channel whose last key this was. */

@@ -76,7 +76,7 @@ final class SimulatedServerSocketChannel extends ServerSocketChannel implements 
   /** As in the JDK, a registered channel keeps its port until its selector removes its key. */
   @Override
   protected void implCloseSelectableChannel() {
-    if (isBlocking() || !isRegistered()) {
+    if (!isRegistered() || listener.hasBlockedThreads()) {
       listener.close();
     }
   }

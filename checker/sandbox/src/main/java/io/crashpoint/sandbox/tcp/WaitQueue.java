@@ -37,6 +37,10 @@ public final class WaitQueue {
     return true;
   }
 
+  boolean isEmpty() {
+    return threads.isEmpty();
+  }
+
   /** Never suspends the caller, which may hold a real monitor of the JDK's channel classes. */
   public void wakeAll() {
     threads.forEach(ScheduledThread::endSocketWait);
