@@ -47,7 +47,7 @@ A reached precondition shows that the comparison ran, and not that the search is
 ## A mutant for each row
 
 [`mutants/coverage.txt`](../mutants/coverage.txt) names what each of the 92 rows rejects. 75 have a patch of the Raft library, 11 of them written for it.
-13 have a test with a faulty workload, host or server. Four have only a constructed trace, since the Raft library lacks their design or claim level:
-`appointment`, `voter-change-on-apply`, `campaign-on-apply` and `applied-configuration`.
+13 have a test with a faulty workload, host or server. Four do not apply to the Raft target, and `OtherProfileMutantsIT` runs a faulty library for each:
+a jgroups-raft that compares no logs for `appointment`, and patches of the Raft library under another declared profile for `voter-change-on-apply`, `campaign-on-apply` and `applied-configuration`.
 
 The simulator's checks share their sub-cases, so only the violation's text and the script tie such a mutant to its row.
