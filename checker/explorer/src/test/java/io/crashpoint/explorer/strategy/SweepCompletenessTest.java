@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.List;
@@ -163,9 +164,21 @@ class SweepCompletenessTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void secondCrashReachesADiskThatDiffersOnlyInAModificationTime(long seed) {
+    assertSecondCrashFindsChange(
+        TestTargets.addStartHook(SweepCompletenessTest::checkAndChangeTime), seed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void secondCrashReachesADiskThatDiffersOnlyInAnInodeNumber(long seed) {
+    assertSecondCrashFindsChange(
+        TestTargets.addStartHook(SweepCompletenessTest::checkAndSwapInodes), seed);
+  }
+
+  private static void assertSecondCrashFindsChange(LoadedTarget target, long seed) {
     RunExecutor executor =
         createExecutor(
-            TestTargets.addStartHook(SweepCompletenessTest::checkAndChangeTime),
+            target,
             "sweep: {nodes: B, phase: follower, recovery: true}\nsteps: [{elect: A}, {write: 1}]");
     Schedule crashed = Schedule.createFresh(0, seed).withFault(listFaults(executor).get(0), null);
 
@@ -193,6 +206,42 @@ class SweepCompletenessTest {
     } else {
       throw new IOException("the modification time of stamp has changed");
     }
+  }
+
+  /**
+   * A restart swaps two empty files twice. Between the swaps, the disk differs from its first state
+   * only in inode numbers. A start ignores a swap in progress, since the fingerprint of a disk with
+   * an unsynced rename includes those numbers.
+   */
+  private static void checkAndSwapInodes(Path directory) throws IOException {
+    Path stamp = directory.resolve("stamp");
+    Path first = directory.resolve("first");
+    Path second = directory.resolve("second");
+    Path spare = directory.resolve("spare");
+    FileTime idleTime = FileTime.fromMillis(1_000);
+    if (!Files.exists(stamp)) {
+      TestTargets.syncPath(Files.createFile(first));
+      TestTargets.syncPath(Files.createFile(second));
+      TestTargets.syncPath(Files.setLastModifiedTime(Files.createFile(stamp), idleTime));
+      TestTargets.syncPath(directory);
+    } else if (Files.getLastModifiedTime(stamp).equals(idleTime)) {
+      if (readInodeNumber(first) > readInodeNumber(second)) {
+        throw new IOException("the inode number of first has changed");
+      }
+      TestTargets.syncPath(stamp);
+      for (int swapCount = 0; swapCount < 2; swapCount++) {
+        TestTargets.syncPath(Files.setLastModifiedTime(stamp, FileTime.fromMillis(2_000)));
+        Files.move(first, spare);
+        Files.move(second, first);
+        Files.move(spare, second);
+        TestTargets.syncPath(directory);
+        TestTargets.syncPath(Files.setLastModifiedTime(stamp, idleTime));
+      }
+    }
+  }
+
+  private static long readInodeNumber(Path file) throws IOException {
+    return ((Number) Files.readAttributes(file, BasicFileAttributes.class).fileKey()).longValue();
   }
 
   private static void scheduleLateWrite(NodeEnvironment environment) {
