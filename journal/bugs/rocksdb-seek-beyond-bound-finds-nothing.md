@@ -21,4 +21,4 @@ The parser kept those numbers as text, which nothing had read before. A null end
 
 A seek beyond a bound is not filtered, like a seek to an end. The parser reads every decimal notation, and a null end is unbounded.
 
-RocksDB 7.10.2 and 8.8.1 accept a `deleteRange` with a row cache, and 10.10.1 refuses it. It stays a named `error` with every release.
+RocksDB 7.10.2 and 8.8.1 accept a `deleteRange` with a row cache, and 10.10.1 refuses it. That has [its own fix](rocksdb-row-cache-refuses-range-deletion.md).

@@ -1,6 +1,7 @@
 package io.crashpoint.rocksdb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -77,6 +78,23 @@ class DifferentialTest {
           .isEqualTo(expected);
     } finally {
       Engine.HOST.remove();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void rangeDeletionsWithARowCacheAreEmulatedIfTheReleaseAcceptsThem(long seed) throws Throwable {
+    List<String> expected =
+        Engine.REAL.runProgram(directory, "RandomProgram", "deleteCachedRanges", seed);
+    if (expected.isEmpty()) {
+      assertThatThrownBy(
+              () ->
+                  Engine.EMULATED.runProgram(
+                      directory, "RandomProgram", "deleteCachedRanges", seed))
+          .hasMessageContaining("a deleteRange with a row cache");
+    } else {
+      assertThat(Engine.EMULATED.runProgram(directory, "RandomProgram", "deleteCachedRanges", seed))
+          .isEqualTo(expected);
     }
   }
 

@@ -29,7 +29,8 @@ class RefusalTest {
     "read-only checkpoint, a read-only database with writes in its WAL",
     "second put, a singleDelete after",
     "put after flush, a singleDelete after",
-    "row cache, a deleteRange with a row cache",
+    "row cache and snapshot, a deleteRange with a row cache and a snapshot",
+    "row cache and merge, a deleteRange with a row cache and a snapshot or a merge operator",
     "plain tables, PlainTableConfig",
     "property, the property rocksdb.num-snapshots"
   })

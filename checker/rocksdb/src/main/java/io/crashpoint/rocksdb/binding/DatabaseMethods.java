@@ -121,7 +121,7 @@ final class DatabaseMethods {
       options.validateCombinations(families);
     }
     return new Database(
-        call.host(), call.getPath(1), options.createDatabaseOptions(access), families);
+        call.host(), call.getPath(1), options.createDatabaseOptions(access, call), families);
   }
 
   private static void flushFamilies(NativeCall call) throws IOException {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -176,6 +177,14 @@ record NativeCall(
     } catch (ReflectiveOperationException exception) {
       throw new LinkageError("cannot construct " + simpleName, exception);
     }
+  }
+
+  /** Only the native library has the version. Release 9 made the native methods static. */
+  boolean isBeforeRelease9() {
+    return Stream.of(loadClass("RocksDB").getDeclaredMethods())
+        .anyMatch(
+            method ->
+                method.getName().equals("write0") && !Modifier.isStatic(method.getModifiers()));
   }
 
   private static boolean isApplicable(Constructor<?> constructor, Object[] values) {

@@ -111,7 +111,14 @@ final class OptionValues {
     }
   }
 
-  DatabaseOptions createDatabaseOptions(DatabaseOptions.Access access) {
+  DatabaseOptions createDatabaseOptions(DatabaseOptions.Access access, NativeCall call) {
+    DatabaseOptions.RowCache rowCache = DatabaseOptions.RowCache.NONE;
+    if (findValue("rowcache") != null) {
+      rowCache =
+          call.isBeforeRelease9()
+              ? DatabaseOptions.RowCache.ACCEPTS_RANGE_DELETIONS
+              : DatabaseOptions.RowCache.REFUSES_RANGE_DELETIONS;
+    }
     return new DatabaseOptions(
         access,
         isEnabled("createifmissing"),
@@ -123,7 +130,7 @@ final class OptionValues {
         isEnabled("avoidflushduringshutdown"),
         getLong("walrecoverymode") == ABSOLUTE_CONSISTENCY,
         findValue("filechecksumgenfactory") != null,
-        findValue("rowcache") != null);
+        rowCache);
   }
 
   FamilyDescriptor createFamilyDescriptor(byte[] name) {

@@ -383,10 +383,8 @@ public final class Database {
     if (mutation.kind() == Mutation.Kind.SINGLE_DELETE && family.isOverwritten(mutation.key())) {
       throw new UnsupportedFeatureException(
           "a singleDelete after a merge or a second put, after which an older value can return");
-    } else if (mutation.kind() == Mutation.Kind.DELETE_RANGE
-        && (options.rowCache() || family.getDescriptor().plainTables())) {
-      throw new UnsupportedFeatureException(
-          "a deleteRange with a row cache or PlainTableConfig, which current releases of RocksDB refuse");
+    } else if (mutation.kind() == Mutation.Kind.DELETE_RANGE) {
+      requireRangeDeletionSupport(family.getDescriptor());
     }
     manifest.lastSequence++;
     if (mutation.kind() == Mutation.Kind.DELETE_RANGE
@@ -396,6 +394,19 @@ public final class Database {
     }
     family.addToMemtable(mutation);
     transactions.forEach(transaction -> transaction.recordWrite(mutation));
+  }
+
+  /** A row cache ignores the range deletions in a table file that also has an entry of the key. */
+  private void requireRangeDeletionSupport(FamilyDescriptor family) {
+    if (options.rowCache() == DatabaseOptions.RowCache.REFUSES_RANGE_DELETIONS
+        || family.plainTables()) {
+      throw new UnsupportedFeatureException(
+          "a deleteRange with a row cache or PlainTableConfig, which current releases of RocksDB refuse");
+    } else if (options.rowCache() != DatabaseOptions.RowCache.NONE
+        && (snapshotCount > 0 || !family.mergeFunction().equals(MergeFunction.NONE))) {
+      throw new UnsupportedFeatureException(
+          "a deleteRange with a row cache and a snapshot or a merge operator, after which RocksDB can return a deleted value");
+    }
   }
 
   /**

@@ -12,11 +12,18 @@ public record DatabaseOptions(
     boolean avoidFlushDuringShutdown,
     boolean absoluteConsistency,
     boolean fileChecksums,
-    boolean rowCache) {
+    RowCache rowCache) {
   /** The way in which a database is opened. */
   public enum Access {
     READ_ONLY,
     READ_WRITE
+  }
+
+  /** Whether there is a row cache, and what the release does with a range deletion beside it. */
+  public enum RowCache {
+    NONE,
+    ACCEPTS_RANGE_DELETIONS,
+    REFUSES_RANGE_DELETIONS
   }
 
   boolean isReadOnly() {

@@ -302,7 +302,7 @@ class DatabaseFaultTest {
             avoidFlushDuringShutdown,
             false,
             false,
-            false);
+            DatabaseOptions.RowCache.NONE);
     return new Database(host, disk.getRoot().resolve("database"), options, FAMILIES);
   }
 

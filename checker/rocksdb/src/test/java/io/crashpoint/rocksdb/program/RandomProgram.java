@@ -1,5 +1,8 @@
 package io.crashpoint.rocksdb.program;
 
+import io.crashpoint.rocksdb.KillObserver;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,13 +12,20 @@ import java.util.Random;
 import java.util.TreeSet;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.FlushOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Status;
+import org.rocksdb.WALRecoveryMode;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -25,8 +35,10 @@ public final class RandomProgram {
   private final Random random;
   private final Path root;
   private final DBOptions options;
+  private final ColumnFamilyOptions familyOptions = TestDatabase.createFamilyOptions();
   private final int familyCount;
   private final int unloggedPercent;
+  private KillObserver observer;
   private TestDatabase store;
   private ReadOptions snapshotOptions = new ReadOptions();
 
@@ -42,12 +54,12 @@ public final class RandomProgram {
             .setAvoidFlushDuringShutdown(random.nextInt(3) == 0);
     familyCount = 1 + random.nextInt(3);
     unloggedPercent = 50 * random.nextInt(3);
-    store = new TestDatabase(root.resolve("first"), options, familyCount);
   }
 
   public static List<String> runOperations(Path root, long seed, boolean hasPowerLosses)
       throws Exception {
     RandomProgram program = new RandomProgram(root, seed, hasPowerLosses);
+    program.openStore(root.resolve("first"));
     DBOptions options = program.options;
     List<String> results = new ArrayList<>();
     results.add(
@@ -62,6 +74,101 @@ public final class RandomProgram {
       results.add(step + " " + program.runOperation(step));
     }
     program.closeStore();
+    return results;
+  }
+
+  /** Reports each operation to {@code observer}, with further random options. */
+  public static List<String> runObservedOperations(Path root, long seed, KillObserver observer)
+      throws Exception {
+    RandomProgram program = createWithFurtherOptions(root, seed);
+    program.observer = observer;
+    program.openStore(root.resolve("first"));
+    observer.finishOperation("open");
+    for (int step = 0; step < 80; step++) {
+      observer.finishOperation(step + " " + program.runOperation(step));
+    }
+    program.closeStore();
+    observer.finishOperation("close");
+    return List.of();
+  }
+
+  /** Returns the column families and the content of {@code image}, or the status of its open. */
+  public static List<String> recoverImage(Path root, long seed, Path image) throws Exception {
+    RandomProgram program = createWithFurtherOptions(root, seed);
+    try (Options listOptions = new Options()) {
+      int storedFamilyCount =
+          Files.exists(image.resolve("CURRENT"))
+              ? RocksDB.listColumnFamilies(listOptions, image.toString()).size()
+              : 0;
+      program.openStore(image);
+      String content = program.store.formatContent(program.snapshotOptions);
+      program.closeStore();
+      return List.of(storedFamilyCount + " families " + content);
+    } catch (RocksDBException exception) {
+      return List.of(exception.getStatus().getCode().toString());
+    }
+  }
+
+  private static RandomProgram createWithFurtherOptions(Path root, long seed) throws Exception {
+    RandomProgram program = new RandomProgram(root, seed, false);
+    Random random = program.random;
+    program
+        .options
+        .setWalRecoveryMode(
+            random.nextBoolean()
+                ? WALRecoveryMode.AbsoluteConsistency
+                : WALRecoveryMode.PointInTimeRecovery)
+        .setEnablePipelinedWrite(random.nextBoolean() && !program.options.atomicFlush())
+        .setAllowConcurrentMemtableWrite(random.nextBoolean())
+        .setAllowMmapReads(random.nextBoolean())
+        .setUseFsync(random.nextBoolean())
+        .setWriteDbidToManifest(random.nextBoolean())
+        .setMaxManifestFileSize(random.nextBoolean() ? 1 : 1 << 30)
+        .setMaxOpenFiles(random.nextBoolean() ? 20 : -1);
+    // A compaction in the background would race with the copy of an image.
+    program
+        .familyOptions
+        .setDisableAutoCompactions(true)
+        .setCompactionStyle(
+            random.nextBoolean() ? CompactionStyle.LEVEL : CompactionStyle.UNIVERSAL)
+        .setCompressionType(
+            random.nextBoolean() ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION)
+        .setEnableBlobFiles(random.nextInt(4) == 0)
+        .setMaxSuccessiveMerges(random.nextInt(2))
+        .setMaxWriteBufferNumber(2 + random.nextInt(3));
+    return program;
+  }
+
+  /** Random puts, range deletions and reads with a row cache. Empty if the release refuses them. */
+  public static List<String> deleteCachedRanges(Path root, long seed) throws Exception {
+    RandomProgram program = new RandomProgram(root, seed, false);
+    Random random = program.random;
+    List<String> results = new ArrayList<>();
+    try (LRUCache cache = new LRUCache(1 << 20);
+        Options options = new Options().setCreateIfMissing(true).setRowCache(cache);
+        FlushOptions flushOptions = new FlushOptions();
+        RocksDB database = RocksDB.open(options, root.toString())) {
+      for (int step = 0; step < 2000; step++) {
+        byte[] key = program.drawKey();
+        switch (random.nextInt(random.nextInt(10) == 0 ? 8 : 6)) {
+          case 0, 1 -> database.put(key, String.valueOf(step).getBytes());
+          case 2 -> database.deleteRange(key, new byte[] {(byte) (key[0] + 1 + random.nextInt(3))});
+          case 3, 4 -> results.add(step + " " + Arrays.toString(database.get(key)));
+          case 5 ->
+              results.add(
+                  step
+                      + " "
+                      + Arrays.deepToString(
+                          database.multiGetAsList(List.of(key, program.drawKey())).toArray()));
+          default -> database.flush(flushOptions);
+        }
+      }
+    } catch (RocksDBException exception) {
+      if (exception.getStatus().getCode() != Status.Code.NotSupported) {
+        throw exception;
+      }
+      return List.of();
+    }
     return results;
   }
 
@@ -82,7 +189,8 @@ public final class RandomProgram {
         return "reopen " + reopenStore(store.directory);
       }
       case 5 -> {
-        if (random.nextBoolean()) {
+        // BackupEngineOptions tests its path with java.io.File, which is not the observed disk.
+        if (random.nextBoolean() && observer == null) {
           store.copyThroughBackup(copy, variant, true);
           return "backup" + parameters + (random.nextBoolean() ? reopenStore(copy) : "");
         }
@@ -197,10 +305,20 @@ public final class RandomProgram {
     return keys.toString();
   }
 
-  private String reopenStore(Path directory) throws RocksDBException {
+  private String reopenStore(Path directory) throws Exception {
     closeStore();
-    store = new TestDatabase(directory, options, familyCount);
+    if (observer != null) {
+      observer.finishOperation("close");
+    }
+    openStore(directory);
     return store.formatContent(snapshotOptions);
+  }
+
+  private void openStore(Path directory) throws IOException, RocksDBException {
+    if (observer != null) {
+      observer.watchDirectory(directory);
+    }
+    store = new TestDatabase(directory, options, familyOptions, familyCount);
   }
 
   private void closeStore() {

@@ -97,8 +97,15 @@ public final class RefusedProgram {
         database.put(key, key);
         database.singleDelete(key);
       }
-      case "row cache" ->
-          RocksDB.open(options.setRowCache(new LRUCache(1000)), root + "/other")
+      case "row cache and snapshot" -> {
+        RocksDB cached = RocksDB.open(options.setRowCache(new LRUCache(1000)), root + "/other");
+        cached.getSnapshot();
+        cached.deleteRange(key, new byte[] {2});
+      }
+      case "row cache and merge" ->
+          RocksDB.open(
+                  options.setRowCache(new LRUCache(1000)).setMergeOperatorName("uint64add"),
+                  root + "/other")
               .deleteRange(key, new byte[] {2});
       case "plain tables" ->
           RocksDB.open(options.setTableFormatConfig(new PlainTableConfig()), root + "/other")

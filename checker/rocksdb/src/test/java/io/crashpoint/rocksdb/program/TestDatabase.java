@@ -39,15 +39,23 @@ final class TestDatabase implements AutoCloseable {
   final List<ColumnFamilyHandle> families = new ArrayList<>();
 
   TestDatabase(Path directory, DBOptions options, int familyCount) throws RocksDBException {
+    this(directory, options, createFamilyOptions(), familyCount);
+  }
+
+  TestDatabase(
+      Path directory, DBOptions options, ColumnFamilyOptions familyOptions, int familyCount)
+      throws RocksDBException {
     this.directory = directory;
-    ColumnFamilyOptions familyOptions =
-        new ColumnFamilyOptions().setMergeOperator(new StringAppendOperator());
     List<ColumnFamilyDescriptor> descriptors =
         Stream.of("default", "second", "third")
             .limit(familyCount)
             .map(name -> new ColumnFamilyDescriptor(name.getBytes(), familyOptions))
             .toList();
     database = RocksDB.open(options, directory.toString(), descriptors, families);
+  }
+
+  static ColumnFamilyOptions createFamilyOptions() {
+    return new ColumnFamilyOptions().setMergeOperator(new StringAppendOperator());
   }
 
   static DBOptions createOptions() {
