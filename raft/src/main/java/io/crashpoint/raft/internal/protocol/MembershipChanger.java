@@ -138,7 +138,8 @@ final class MembershipChanger {
    */
   private boolean isStalled(Change pending, NodeSet newVoters) {
     long timeMillis = replica.context().getTimeMillis();
-    for (int nodeId : newVoters.toArray()) {
+    // A leader that inherited its own removal can be a new voter, and has no replicator.
+    for (int nodeId : newVoters.withoutAll(NodeSet.of(replica.getNodeId())).toArray()) {
       PeerReplicator peer = peerOfNode.apply(nodeId);
       Progress previous = pending.progressOfNode.getOrDefault(nodeId, new Progress(0, 0));
       Progress progress =
