@@ -7,8 +7,10 @@ import com.sun.net.httpserver.HttpServer;
 import io.crashpoint.sandbox.fixture.LeakingLibrary;
 import io.crashpoint.sandbox.runtime.TargetProperties;
 import io.crashpoint.sandbox.runtime.ThreadMode;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URL;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,6 +115,20 @@ class JdkLeakTest {
     } finally {
       server.stop(0);
     }
+  }
+
+  @Test
+  void urlsOutsideATargetKeepTheirMeaning(@TempDir Path directory) throws Exception {
+    includeReference("part.xml");
+    URL url = new URL("file", "", Files.writeString(directory.resolve("a "), "text").toString());
+
+    try (InputStream input = url.openStream()) {
+      assertThat(input).hasContent("text");
+    }
+    assertThat(url.openConnection().getURL()).isSameAs(url);
+    assertThat(new URL("file://localhost/a").sameFile(new URL("file:/a"))).isTrue();
+    assertThat((Object) new URL("file://localhost/a")).isEqualTo(new URL("file:/a"));
+    assertThat((Object) new URL("ftp://a@127.0.0.1/")).isNotEqualTo(new URL("ftp://b@127.0.0.1/"));
   }
 
   private static Object includeReference(String reference) {

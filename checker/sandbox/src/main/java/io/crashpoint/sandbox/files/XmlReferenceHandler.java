@@ -8,6 +8,8 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandle;
+import java.lang.reflect.UndeclaredThrowableException;
 import java.net.MalformedURLException;
 import java.net.Proxy;
 import java.net.URL;
@@ -21,7 +23,8 @@ import org.xml.sax.XMLReader;
 /**
  * Opens what a target's XML document refers to, such as a DTD or an XInclude, on the node's disk.
  * The JDK's XML classes open each reference as a {@link URL}, after their own access checks. So
- * this wraps the JVM's handler of a protocol, to which it passes every other call.
+ * this wraps the JVM's handler of a protocol, to which it passes every other call. It passes the
+ * caller's own URL, because parsing its text again can yield another path or host.
  */
 final class XmlReferenceHandler extends URLStreamHandler {
   private static final List<String> PROTOCOLS = List.of("file", "ftp", "http", "https");
@@ -30,6 +33,13 @@ final class XmlReferenceHandler extends URLStreamHandler {
 
   /** The JDK resolves a reference in a document without a system id against this directory. */
   private static final String REAL_DIRECTORY = Path.of("").toAbsolutePath().toUri().getRawPath();
+
+  private static final MethodHandle OPEN_CONNECTION = findMethod("openConnection", URL.class);
+  private static final MethodHandle OPEN_PROXY_CONNECTION =
+      findMethod("openConnection", URL.class, Proxy.class);
+  private static final MethodHandle EQUALS = findMethod("equals", URL.class, URL.class);
+  private static final MethodHandle SAME_FILE = findMethod("sameFile", URL.class, URL.class);
+  private static final MethodHandle HASH_CODE = findMethod("hashCode", URL.class);
 
   private final URLStreamHandler original;
   private final int defaultPort;
@@ -68,8 +78,23 @@ final class XmlReferenceHandler extends URLStreamHandler {
   }
 
   @Override
+  protected boolean equals(URL first, URL second) {
+    return (Boolean) compareInOriginal(EQUALS, first, second);
+  }
+
+  @Override
+  protected boolean sameFile(URL first, URL second) {
+    return (Boolean) compareInOriginal(SAME_FILE, first, second);
+  }
+
+  @Override
+  protected int hashCode(URL url) {
+    return (Integer) compareInOriginal(HASH_CODE, url);
+  }
+
+  @Override
   protected URLConnection openConnection(URL url, Proxy proxy) throws IOException {
-    return bindOriginal(url).openConnection(proxy);
+    return (URLConnection) callOriginal(OPEN_PROXY_CONNECTION, url, proxy);
   }
 
   @Override
@@ -82,7 +107,7 @@ final class XmlReferenceHandler extends URLStreamHandler {
     }
     // The handler of "jar" opens the real jar of a resource with this one.
     if (callers.isEmpty() || !isXmlClass(callers.get(0))) {
-      return bindOriginal(url).openConnection();
+      return (URLConnection) callOriginal(OPEN_CONNECTION, url);
     }
     boolean isInclude =
         callers.stream().anyMatch(type -> type.getPackageName().endsWith(".xinclude"));
@@ -124,8 +149,31 @@ final class XmlReferenceHandler extends URLStreamHandler {
     }
   }
 
-  private URL bindOriginal(URL url) throws MalformedURLException {
-    return new URL(null, url.toExternalForm(), original);
+  private static MethodHandle findMethod(String name, Class<?>... parameterTypes) {
+    try {
+      return UnsafeAccess.getTrustedLookup()
+          .unreflect(URLStreamHandler.class.getDeclaredMethod(name, parameterTypes));
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot access URLStreamHandler." + name, exception);
+    }
+  }
+
+  private Object callOriginal(MethodHandle method, Object... arguments) throws IOException {
+    try {
+      return method.bindTo(original).invokeWithArguments(arguments);
+    } catch (IOException | RuntimeException | Error exception) {
+      throw exception;
+    } catch (Throwable exception) {
+      throw new UndeclaredThrowableException(exception);
+    }
+  }
+
+  private Object compareInOriginal(MethodHandle method, Object... urls) {
+    try {
+      return callOriginal(method, urls);
+    } catch (IOException exception) {
+      throw new UncheckedIOException(exception);
+    }
   }
 
   /** Returns the classes between the caller of {@link URL} and the innermost one of the target. */

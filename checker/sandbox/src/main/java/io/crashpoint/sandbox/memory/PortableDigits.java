@@ -42,11 +42,9 @@ public final class PortableDigits {
                 UnsafeAccess.getStaticField(
                     Class.forName(CONVERTER_CLASS), "threadLocalBinaryToASCIIBuffer");
         CURRENT = current;
-        var trusted =
-            (MethodHandles.Lookup)
-                UnsafeAccess.getStaticField(MethodHandles.Lookup.class, "IMPL_LOOKUP");
         MethodHandles.Lookup subclass =
-            MethodHandles.privateLookupIn(Class.forName(BUFFER_CLASS), trusted)
+            MethodHandles.privateLookupIn(
+                    Class.forName(BUFFER_CLASS), UnsafeAccess.getTrustedLookup())
                 .defineHiddenClass(generateBufferClass(), true);
         CONSTRUCTOR =
             subclass.findConstructor(

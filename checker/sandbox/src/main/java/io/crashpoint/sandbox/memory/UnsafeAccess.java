@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.memory;
 
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.util.Locale;
 import java.util.Map;
@@ -35,6 +36,12 @@ public final class UnsafeAccess {
       throw new LinkageError(
           "cannot set " + name + " of " + owner + " through sun.misc.Unsafe", exception);
     }
+  }
+
+  /** Returns the JDK's own lookup, which has access to every member. */
+  public static MethodHandles.Lookup getTrustedLookup() {
+    // This call initializes the class that declares the field.
+    return (MethodHandles.Lookup) getStaticField(MethodHandles.lookup().getClass(), "IMPL_LOOKUP");
   }
 
   /** Returns the static field {@code name} of the initialized class {@code owner}. */
