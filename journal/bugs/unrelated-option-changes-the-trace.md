@@ -14,6 +14,6 @@ ZooKeeper iterates over the system properties, and passes a preemption point for
 
 ## Fix
 
-A thread that iterates over the properties has no preemption points until its next event or suspension. A race in that stretch is not searched.
+A thread has no preemption points [while it iterates](listing-of-properties-hides-races.md) over the properties.
 
 Listing only the options whose names are in the target's jars was rejected by argument: a library that composes its names would silently lose its configuration.

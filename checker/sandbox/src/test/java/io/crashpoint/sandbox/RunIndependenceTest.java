@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run must depend neither on the earlier runs of its JVM nor on the engine of its threads. */
 class RunIndependenceTest {
@@ -59,6 +60,17 @@ class RunIndependenceTest {
       assertThat(observations).isNotEmpty().isEqualTo(expectedPoints);
     } finally {
       System.clearProperty("unrelated.option");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"names", "keys", "entries", "copy"})
+  void preemptionResumesAfterAListingOfProperties(String kind) throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      assertThat(
+              createObservedNode().callMethod(target, "GlobalStateLibrary.lockAfterListing", kind))
+          .isEqualTo(true);
+      assertThat(observations).isNotEmpty();
     }
   }
 

@@ -31,8 +31,9 @@ public final class JdkGlobals {
   @Nullable JdkGlobals callerGlobals;
 
   /**
-   * Whether the running thread has iterated over the properties since its last event or suspension.
-   * It then has no preemption points, whose number would depend on unrelated {@code -D} options.
+   * Whether the running thread is in an iteration over the properties. It then has no preemption
+   * points, whose number would depend on unrelated {@code -D} options. An event or a suspension
+   * also clears this, because a loop may end before its iterator does.
    */
   public boolean hasListedProperties;
 

@@ -1,7 +1,11 @@
 package io.crashpoint.sandbox.runtime;
 
+import java.util.AbstractCollection;
+import java.util.AbstractSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
@@ -75,46 +79,110 @@ public final class SystemProperties {
           : value;
     }
 
-    /** The JDK's lists of names and its copies of a map call this too. */
     @Override
     public Set<Map.Entry<Object, Object>> entrySet() {
-      return noteListing(super.entrySet());
+      return wrapSet(super.entrySet());
     }
 
     @Override
     public Set<Object> keySet() {
-      return noteListing(super.keySet());
+      return wrapSet(super.keySet());
+    }
+
+    @Override
+    public Set<String> stringPropertyNames() {
+      return wrapSet(super.stringPropertyNames());
     }
 
     @Override
     public Collection<Object> values() {
-      return noteListing(super.values());
+      return wrapCollection(super.values());
     }
 
     @Override
     public synchronized Enumeration<Object> keys() {
-      return noteListing(super.keys());
+      return Collections.enumeration(keySet());
     }
 
     @Override
     public synchronized Enumeration<Object> elements() {
-      return noteListing(super.elements());
+      return Collections.enumeration(values());
+    }
+
+    @Override
+    public Enumeration<?> propertyNames() {
+      return Collections.enumeration(wrapCollection(Collections.list(super.propertyNames())));
     }
 
     @Override
     public synchronized void forEach(BiConsumer<? super Object, ? super Object> action) {
-      super.forEach(noteListing(action));
-    }
-
-    private static <T> T noteListing(T value) {
-      JdkGlobals.getCurrent().hasListedProperties = true;
-      return value;
+      entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
     }
   }
 
   private static final Set<String> READ_NAMES = ConcurrentHashMap.newKeySet();
 
   private SystemProperties() {}
+
+  private static <T> Set<T> wrapSet(Set<T> elements) {
+    return new AbstractSet<>() {
+      @Override
+      public Iterator<T> iterator() {
+        return wrapIterator(elements.iterator());
+      }
+
+      @Override
+      public int size() {
+        return elements.size();
+      }
+
+      @Override
+      public boolean contains(Object element) {
+        return elements.contains(element);
+      }
+
+      @Override
+      public boolean remove(Object element) {
+        return elements.remove(element);
+      }
+    };
+  }
+
+  private static <T> Collection<T> wrapCollection(Collection<T> elements) {
+    return new AbstractCollection<>() {
+      @Override
+      public Iterator<T> iterator() {
+        return wrapIterator(elements.iterator());
+      }
+
+      @Override
+      public int size() {
+        return elements.size();
+      }
+    };
+  }
+
+  /** Keeps {@link JdkGlobals#hasListedProperties} set until {@code iterator} is exhausted. */
+  private static <T> Iterator<T> wrapIterator(Iterator<T> iterator) {
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        boolean hasNext = iterator.hasNext();
+        JdkGlobals.getCurrent().hasListedProperties = hasNext;
+        return hasNext;
+      }
+
+      @Override
+      public T next() {
+        return iterator.next();
+      }
+
+      @Override
+      public void remove() {
+        iterator.remove();
+      }
+    };
+  }
 
   /** Returns whether a target of this JVM has asked for the property {@code name}. */
   public static boolean wasRead(String name) {
