@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +25,15 @@ import org.jspecify.annotations.Nullable;
  * loop with a timeout. The run is executed again, with its {@link SlowLoops} at processor speed.
  *
  * <p>Any change of timing can hide a real failure. So the failure stands unless it disappears and a
- * slow loop proves to be a finite computation. A busy wait is none.
+ * slow loop proves to be a finite computation. A busy wait is none. It also stands if it recurs at
+ * processor speed with another seed, which shows that it does not need the slowing.
  */
 final class SlowLoopCheck implements FaultPolicy {
   /** How much later than in the first execution the failure may recur. */
   private static final long RECURRENCE_TIMEOUT_MICROS = 5_000_000;
+
+  /** A race that fails one execution in five recurs with one of these seeds in 97% of reviews. */
+  private static final int OTHER_SEED_COUNT = 16;
 
   private final RunContext context;
   private final FaultPolicy faultPolicy;
@@ -60,24 +65,43 @@ final class SlowLoopCheck implements FaultPolicy {
     }
     Object runState = context.sandbox().saveRunState();
     try {
-      Scenario scenario = context.scenario().withSeedAndFaults(context.scenario().seed(), faults);
-      RunContext second = RunContext.create(context.target(), scenario, new PagePool(0));
-      SlowLoops loops = getSlowLoops();
-      loops.scheduleFailureTrials(
-          startMicros.getAsLong(), context.getSetting(EnvironmentSettings.LOOP_BUDGET));
-      second.queue().scheduleAt(failureMicros + RECURRENCE_TIMEOUT_MICROS, second.queue()::haltRun);
-      RunOutcome repeated = executor.apply(second);
-      String finiteWork = loops.describeFiniteWork();
-      boolean recurs =
-          repeated.violation() != null && repeated.failureSite().equals(outcome.failureSite());
-      return recurs || finiteWork == null
-          ? outcome
-          : outcome.withoutVerdict(
-              "a node fails only if the simulation slows down %s: %s"
-                  .formatted(finiteWork, violation.message()));
+      long seed = context.scenario().seed();
+      Predicate<RunOutcome> isSameFailure =
+          other -> other.violation() != null && other.failureSite().equals(outcome.failureSite());
+      if (isSameFailure.test(
+          executor.apply(prepareExecution(seed, startMicros.getAsLong(), failureMicros)))) {
+        return outcome;
+      }
+      String finiteWork = getSlowLoops().describeFiniteWork();
+      if (finiteWork == null) {
+        return outcome;
+      }
+      for (int index = 1; index <= OTHER_SEED_COUNT; index++) {
+        if (isSameFailure.test(executor.apply(prepareExecution(seed + index, 0, failureMicros)))
+            && getSlowLoops().describeUndecidedLoop() == null) {
+          return outcome;
+        }
+      }
+      return outcome.withoutVerdict(
+          "a node fails only if the simulation slows down %s: %s"
+              .formatted(finiteWork, violation.message()));
     } finally {
       context.sandbox().restoreRunState(runState);
     }
+  }
+
+  /**
+   * Starts a run with {@code seed}, whose loops have a processor's speed from {@code startMicros}.
+   */
+  private RunContext prepareExecution(long seed, long startMicros, long failureMicros) {
+    Scenario scenario = context.scenario().withSeedAndFaults(seed, faults);
+    RunContext execution = RunContext.create(context.target(), scenario, new PagePool(0));
+    getSlowLoops()
+        .scheduleFailureTrials(startMicros, context.getSetting(EnvironmentSettings.LOOP_BUDGET));
+    execution
+        .queue()
+        .scheduleAt(failureMicros + RECURRENCE_TIMEOUT_MICROS, execution.queue()::haltRun);
+    return execution;
   }
 
   /** A recovery that hangs or stalls has had its loops tried in the run itself. */

@@ -36,6 +36,15 @@ class SlowLoopCheckTest {
     assertThat(runProgram("failLongAfterLoop", "none", 1).verdict()).isEqualTo(Verdict.VIOLATION);
   }
 
+  /** With these seeds, the failure does not recur in the second execution. */
+  @ParameterizedTest
+  @ValueSource(longs = {2, 7})
+  void raceAfterASlowedLoopIsAViolation(long seed) {
+    RunOutcome outcome = runProgram("failByChanceAfterLoop", "none", seed);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.VIOLATION);
+  }
+
   private static RunOutcome runProgram(String program, String preemption, long seed) {
     LoadedTarget target = FakeRuns.loadTarget("threads=simulated", List.of(SlowedLibrary.class));
     FakeTarget adapter =

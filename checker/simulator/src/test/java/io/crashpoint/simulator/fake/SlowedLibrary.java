@@ -1,5 +1,7 @@
 package io.crashpoint.simulator.fake;
 
+import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 
@@ -36,6 +38,16 @@ public final class SlowedLibrary {
     new Thread(() -> countDownInCallee(2_000_000)).start();
     Thread.sleep(20_000);
     throw new IllegalStateException("the state is invalid");
+  }
+
+  /** Stands for a race long after a loop. A hash of the time makes one execution in eight fail. */
+  public static void failByChanceAfterLoop() throws InterruptedException {
+    Thread.sleep(new Random().nextInt(500));
+    countDownInCallee(2_000_000);
+    Thread.sleep(20_000);
+    if (new SplittableRandom(System.nanoTime()).nextInt(8) == 0) {
+      throw new IllegalStateException("the state is invalid");
+    }
   }
 
   private static void countDownInCallee(int count) {
