@@ -47,12 +47,13 @@ The second execution equals the first until the first slow loop began, gives eac
 disappears and some loop ends by its own computation. A wait ends only at the start of a slice, which tells the two apart, provided that the trial [is not preempted](bugs/preempted-wait-makes-failure-inconclusive.md).
 A shared budget let an endless loop take that of a finite one, so each loop's name now has its own.
 
-The run is then inconclusive, and no pass, because its trace ends in a failure.
+It also stands if it recurs at processor speed with [one of 16 other seeds](bugs/slowed-loop-makes-a-race-inconclusive.md).
+Otherwise the run is inconclusive, and no pass, because its trace ends in a failure.
 
 ## What it costs
 
 - An endless loop with a counter of retries was `node-hung`, and is now inconclusive. No mutant has that shape. Kafka's hang K7 repeats its state.
 - An endless loop that adds to a list gets twelve times the budget, and may fill the heap first. That is an error.
-- [Memory that only `Unsafe` reaches](bugs/loop-in-native-memory-is-reported-as-endless.md) is not seen. A loop that advances only there, and outlasts the suspicion,
+- [Native memory that is read only by bulk copies or JNI](bugs/loop-in-native-memory-is-reported-as-endless.md) is not seen. A loop that advances only there, and outlasts the suspicion,
   is still a false alarm.
 - The limit of 16 million tasks without an event is gone. The work budget bounds those.

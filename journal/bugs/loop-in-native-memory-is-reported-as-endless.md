@@ -2,18 +2,19 @@
 
 - State: open
 - Found by: a model review of the known limits
-- Test: `LongLoopTest.finiteLoopInNativeMemoryIsHungBecauseOfOpenBug`
+- Test: `LongLoopTest.finiteLoopInCopiedMemoryIsHungBecauseOfOpenBug`; for the fixed part, `loopThatAdvancesInNativeMemoryIsInconclusive`
 
 ## Symptom
 
-A task counts to 20 million in memory from `Unsafe.allocateMemory`, with no other change of state, and is `node-hung`.
+A task counts in memory from `Unsafe.allocateMemory`, with no other change of state, and is `node-hung`.
 
 ## Cause
 
 A loop's state holds only the address. The sandbox knows neither the size of that memory nor whether it has been freed.
-By the code, the same holds for a field of one of the library's enum constants that no variable reaches.
 
 ## Fix
 
-None yet, and none was built. Counting each write through `Unsafe` as a change would miss calls by reflection or a method handle, and would make a hang that encodes a message inconclusive.
-Adding enum constants [like a dependency's objects](loop-over-shared-object-is-reported-as-endless.md) would put a call after each use of a constant.
+Partly. Native memory affects a loop only through what the loop reads. So two cycles are equal only if they got the same numbers from `Unsafe`, a `MemorySegment`, reflection and method handles.
+A hang that only writes, or reads the same values, is still a violation. Counting each write as a change would have made it inconclusive.
+
+A loop that reads its progress only by a bulk copy, such as `Unsafe.copyMemory`, is still reported. By the code, so is one that reads it only through JNI. No fix was built for these.

@@ -14,6 +14,6 @@ The compared state omitted all such objects, because parallel runs may change th
 
 ## Fix
 
-While a loop's states are compared, each object that it reads from such a field joins the state (`SharedReadRewriter`), up to 100,000 reachable objects.
+While a loop's states are compared, each object that it reads from such a field joins the state (`SharedReadRewriter`).
 Those that it does not read stay out, as do loggers and metrics. If a parallel run keeps changing one that it reads, a real hang is [inconclusive](shared-metrics-hide-a-hang.md).
 The loop of Kafka's hang K7 reads none.

@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.ClassNode;
 
 /** Finds the class that declares a called method, from class files and without loading them. */
@@ -13,7 +14,7 @@ public final class ClassHierarchy {
   private final ClassFiles classFiles;
   private final Map<String, Optional<Declaration>> declarations = new ConcurrentHashMap<>();
 
-  private record Declaration(String superName, Set<String> methods) {}
+  private record Declaration(String superName, Set<String> methods, boolean isStatefulEnum) {}
 
   public ClassHierarchy(ClassFiles classFiles) {
     this.classFiles = classFiles;
@@ -32,6 +33,11 @@ public final class ClassHierarchy {
 
   public boolean isTargetClass(String internalName) {
     return findDeclaration(internalName).isPresent();
+  }
+
+  /** Returns whether {@code internalName} is an enum of the target whose state may change. */
+  public boolean isStatefulEnum(String internalName) {
+    return findDeclaration(internalName).filter(Declaration::isStatefulEnum).isPresent();
   }
 
   private Optional<Declaration> findDeclaration(String internalName) {
@@ -54,6 +60,18 @@ public final class ClassHierarchy {
             node.superName,
             node.methods.stream()
                 .map(method -> method.name + method.desc)
-                .collect(Collectors.toSet())));
+                .collect(Collectors.toSet()),
+            (node.access & Opcodes.ACC_ENUM) != 0 && mayHoldState(node)));
+  }
+
+  /** An enum that is not final has constants with bodies, which may declare fields. */
+  private static boolean mayHoldState(ClassNode node) {
+    return (node.access & Opcodes.ACC_FINAL) == 0
+        || node.fields.stream()
+            .filter(field -> (field.access & (Opcodes.ACC_ENUM | Opcodes.ACC_SYNTHETIC)) == 0)
+            .anyMatch(
+                field ->
+                    (field.access & Opcodes.ACC_FINAL) == 0
+                        || !InitializerEffects.isImmutableType(field.desc));
   }
 }

@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the states at which the iterations of one thread's loops begin. A state consists of the
- * method's local variables, the node's static fields, the static fields of dependencies that the
- * loop has read, and all objects that these reach. Only states of one invocation are compared,
- * since a caller's variables are unknown.
+ * method's local variables, the node's static fields, the shared static fields that the loop has
+ * read, and all objects that these reach. Only states of one invocation are compared, since a
+ * caller's variables are unknown.
+ *
+ * <p>Native memory cannot be traversed, but it affects a loop only through the values that the loop
+ * reads. So two cycles are equal only if they have also read the same values.
  */
 public final class LoopSampler {
   /** The finite loops that an endless one calls have many invocations. */
@@ -33,9 +36,6 @@ public final class LoopSampler {
   private static final int MAX_OBJECT_COUNT = 2_000_000;
   private static final int MAX_FULL_HASH_COUNT = 8;
 
-  /** Bounds what is compared of the dependencies, whose objects may lead to every run. */
-  private static final int MAX_SHARED_OBJECT_COUNT = 100_000;
-
   /** A plain field suffices, since a handoff between a run's threads synchronizes them. */
   private static boolean anyCreated;
 
@@ -46,12 +46,14 @@ public final class LoopSampler {
     private @Nullable Long repeatedNearHash;
     private int sampleCount;
     private int fullHashCount;
+    private long previousReadSum;
   }
 
   private final Supplier<List<?>> staticRoots;
   private final Map<String, Map<Integer, History>> historiesByLoop = new HashMap<>();
   private final Set<Object> sharedObjects = Collections.newSetFromMap(new IdentityHashMap<>());
   private int invocationCount;
+  private long readSum;
   private @Nullable String loopName;
   private boolean repeating;
 
@@ -71,9 +73,14 @@ public final class LoopSampler {
 
   /** Adds {@code object} to the state of all later samples. */
   public void addSharedObject(Object object) {
-    if (sharedObjects.size() < MAX_SHARED_OBJECT_COUNT) {
+    if (sharedObjects.size() <= MAX_OBJECT_COUNT) {
       sharedObjects.add(object);
     }
+  }
+
+  /** Adds {@code value}, which the loop has read outside the compared objects, to its cycle. */
+  public void addReadValue(long value) {
+    readSum += Digests.combine(1, value);
   }
 
   /** Returns the number of an invocation that starts to report its iterations. */
@@ -110,12 +117,11 @@ public final class LoopSampler {
         && history.fullHashCount++ < MAX_FULL_HASH_COUNT) {
       List<@Nullable Object> roots = new ArrayList<>(locals);
       roots.addAll(staticRoots.get());
+      roots.addAll(sharedObjects);
+      roots.add(readSum - history.previousReadSum);
+      history.previousReadSum = readSum;
       StateHasher hasher = new StateHasher(MAX_OBJECT_COUNT, Integer.MAX_VALUE);
-      long sharedHash =
-          new StateHasher(MAX_SHARED_OBJECT_COUNT, Integer.MAX_VALUE)
-              .hashObjects(List.copyOf(sharedObjects));
-      long fullHash = Digests.combine(hasher.hashObjects(roots), sharedHash);
-      repeating = !history.fullHashes.add(fullHash) && !hasher.isTruncated();
+      repeating = !history.fullHashes.add(hasher.hashObjects(roots)) && !hasher.isTruncated();
     }
   }
 

@@ -84,14 +84,38 @@ public final class Loops {
     return (Integer) handle;
   }
 
-  /** Makes {@code value}, from a dependency's static field, part of a sampled loop's state. */
+  /** Makes {@code value}, from a shared static field, part of a sampled loop's state. */
   public static void noteSharedRead(@Nullable Object value) {
-    if (LoopSampler.isAnyCreated() && value != null) {
-      LoopSampler sampler = Sandbox.getCurrent().findLoopSampler();
-      if (sampler != null) {
-        sampler.addSharedObject(value);
-      }
+    LoopSampler sampler = findSampler();
+    if (sampler != null && value != null) {
+      sampler.addSharedObject(value);
     }
+  }
+
+  /** Reports a {@code value} that may come from native memory or from a shared static field. */
+  public static void noteReadValue(long value) {
+    LoopSampler sampler = findSampler();
+    if (sampler != null) {
+      sampler.addReadValue(value);
+    }
+  }
+
+  public static void noteReadValue(double value) {
+    noteReadValue(Double.doubleToLongBits(value));
+  }
+
+  /** Reports the {@code result} of an indirect call, if it is a boxed number. */
+  public static void noteReadValue(@Nullable Object result) {
+    // The methods of a target's own subclass of Number must not be called.
+    if (LoopSampler.isAnyCreated()
+        && (result instanceof Number || result instanceof Character)
+        && result.getClass().getName().startsWith("java.lang.")) {
+      noteReadValue(result.hashCode());
+    }
+  }
+
+  private static @Nullable LoopSampler findSampler() {
+    return LoopSampler.isAnyCreated() ? Sandbox.getCurrent().findLoopSampler() : null;
   }
 
   /** Precedes a {@code Thread.yield} in an advancing loop, which cannot wait for a full batch. */

@@ -11,6 +11,7 @@ public final class SharedCounts {
   private static final long[] COUNTS = new long[1];
   private static final SharedCounts INSTANCE = new SharedCounts();
   public static final Queue<Long> QUEUE = new ArrayDeque<>(List.of(0L));
+  private static final long[][] ROWS = new long[150_000][1];
   private static long count;
   private long position;
 
@@ -22,6 +23,10 @@ public final class SharedCounts {
 
   public static boolean incrementElement() {
     return ++COUNTS[0] > 0;
+  }
+
+  public static boolean incrementDistantElement() {
+    return ++ROWS[ROWS.length - 1][0] > 0;
   }
 
   public static long readElement() {

@@ -103,25 +103,49 @@ class LongLoopTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"countInSharedArray", "countInSharedSingleton", "countInSharedQueue"})
+  @ValueSource(
+      strings = {
+        "countInSharedArray",
+        "countInSharedSingleton",
+        "countInSharedQueue",
+        "countInDistantObject",
+        "countInEnumConstant",
+        "countInEnumValues",
+        "countInEnumClass"
+      })
   void loopThatAdvancesInASharedObjectIsInconclusive(String program) {
     RunOutcome outcome = runWithSharedClass(SharedStateLibrary.class, program);
 
     assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
-  @Test
-  void loopThatOnlyReadsASharedObjectIsHung() {
-    assertThat(
-            runWithSharedClass(SharedStateLibrary.class, "awaitSharedElement").violation().rule())
+  @ParameterizedTest
+  @ValueSource(strings = {"awaitSharedElement", "awaitEnumConstant", "awaitNativeMemory"})
+  void loopThatOnlyReadsASharedObjectIsHung(String program) {
+    assertThat(runWithSharedClass(SharedStateLibrary.class, program).violation().rule())
         .isEqualTo(Rule.NODE_HUNG);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"countInNativeMemory", "countThroughMethodHandle"})
+  void loopThatAdvancesInNativeMemoryIsInconclusive(String program) {
+    RunOutcome outcome = runWithSharedClass(SharedStateLibrary.class, program);
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
+  @Test
+  void loopThatAdvancesInASharedFieldOfTheLibraryIsInconclusive() {
+    RunOutcome outcome = runWithSharedClass("none", SharedStateLibrary.class, "countInStaticField");
+
+    assertThat(outcome.verdict()).as(outcome.toString()).isEqualTo(Verdict.INCONCLUSIVE);
   }
 
   /** See journal/bugs/loop-in-native-memory-is-reported-as-endless.md. */
   @Test
-  void finiteLoopInNativeMemoryIsHungBecauseOfOpenBug() {
+  void finiteLoopInCopiedMemoryIsHungBecauseOfOpenBug() {
     assertThat(
-            runWithSharedClass(SharedStateLibrary.class, "countInNativeMemory").violation().rule())
+            runWithSharedClass(SharedStateLibrary.class, "countInCopiedMemory").violation().rule())
         .isEqualTo(Rule.NODE_HUNG);
   }
 
@@ -130,10 +154,14 @@ class LongLoopTest {
   }
 
   private static RunOutcome runWithSharedClass(Class<?> library, String program) {
+    return runWithSharedClass("executors", library, program);
+  }
+
+  private static RunOutcome runWithSharedClass(String mode, Class<?> library, String program) {
     LoadedTarget target =
         FakeRuns.loadTarget(
-            "threads=executors\nsharedClasses=" + SharedCounts.class.getName(),
-            List.of(library, SharedCounts.class, OwnCursor.class));
+            "threads=" + mode + "\nsharedClasses=" + SharedCounts.class.getName(),
+            List.of(library, SharedCounts.class, OwnCursor.class, SharedStateLibrary.Cursor.class));
     FakeTarget adapter =
         new FakeTarget(environment -> callProgram(target, library, program, environment));
 
