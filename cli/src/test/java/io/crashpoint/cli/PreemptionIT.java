@@ -95,12 +95,38 @@ class PreemptionIT {
     findAndReplayRace(directory, "{}");
   }
 
+  /** The first finding may be too rare for the trial that proves the repair. */
+  @Test
+  void defaultCampaignNamesTheRacingMethod(@TempDir Path directory) throws IOException {
+    Launcher launcher = new Launcher(directory);
+    Path mutant = Launcher.buildMutant("checksum-instance-shared-between-threads");
+    launcher
+        .runCommand(
+            "check",
+            "--library",
+            mutant,
+            "--runs",
+            20,
+            "--seed",
+            1,
+            "--threads",
+            2,
+            "--output",
+            OUTPUT)
+        .assertStatus(1);
+
+    assertThat(launcher.readSummary(OUTPUT).get("findings"))
+        .anySatisfy(PreemptionIT::assertNamesRacingMethod);
+  }
+
   /** With crashes, the race can show as a crash window, whose repair names only that window. */
   @Test
   void campaignWithoutCrashesNamesTheRacingMethod(@TempDir Path directory) throws IOException {
-    JsonNode finding =
-        findAndReplayRace(directory, "{strategy: random, faults: {crashes: 0, io_errors: 0}}");
+    assertNamesRacingMethod(
+        findAndReplayRace(directory, "{strategy: random, faults: {crashes: 0, io_errors: 0}}"));
+  }
 
+  private static void assertNamesRacingMethod(JsonNode finding) {
     assertThat(finding.get("repair").asText())
         .startsWith("no preemption at Encoding.computeChecksum");
     assertThat(finding.at("/suspected_locations").valueStream().limit(3))
