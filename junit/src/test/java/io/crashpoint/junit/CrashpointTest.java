@@ -124,6 +124,30 @@ class CrashpointTest {
   }
 
   @Nested
+  @CrashpointTarget(adapter = FaultyAdapters.LostVote.class, library = RaftNode.class)
+  class WithLostVote {
+    /** Whether B votes before its crash depends on the seed. */
+    private static final String STEPS = "steps: [{wait: 300ms}, {crash: B}]\n";
+
+    @Test
+    void aScriptShowsTheViolationOfAnotherSeed(Crashpoint crashpoint) throws IOException {
+      int seed = 0;
+      Path pinned;
+      do {
+        assertThat(++seed).as("seeds until one run passes").isLessThan(50);
+        pinned = writeFile(STEPS + "scenario_seed: " + seed);
+      } while (hasViolation(crashpoint, pinned));
+
+      assertThat(hasViolation(crashpoint, writeFile(STEPS + "seed: " + seed))).isTrue();
+    }
+
+    private boolean hasViolation(Crashpoint crashpoint, Path file) {
+      return catchThrowableOfType(ViolationError.class, () -> crashpoint.replayFinding(file))
+          != null;
+    }
+  }
+
+  @Nested
   @CrashpointTarget(adapter = FaultyAdapters.FailedStart.class, library = RaftNode.class)
   class WithFailedStart {
     @Test
