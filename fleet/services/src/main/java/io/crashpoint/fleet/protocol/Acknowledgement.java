@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * @param digest that of the result; 0 for a merge or a failure
  * @param startedAtMillis when the worker started to execute the task, on its own clock
  * @param elapsedMillis how long that took
- * @param cpuMillis the executor JVM's CPU time since it finished the previous task
+ * @param cpuMillis the attempt's share of the executor JVM's CPU time
  */
 public record Acknowledgement(
     int version,

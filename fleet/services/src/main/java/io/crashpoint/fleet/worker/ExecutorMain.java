@@ -65,7 +65,6 @@ public final class ExecutorMain {
       new ConcurrentHashMap<>();
   private final AtomicLong callCount = new AtomicLong();
   private final JarVerifier jarVerifier = new JarVerifier();
-  private long reportedCpuMillis;
 
   /** Never reset, since a class that could not initialize stays unusable in this JVM. */
   private volatile String diskFault = "";
@@ -100,7 +99,9 @@ public final class ExecutorMain {
             Long.parseLong(heapSize.getValue()),
             Runtime.getRuntime().maxMemory(),
             CheckerId.computeId()));
-    takeCpuMillis();
+    CpuAccounts cpuAccounts =
+        new CpuAccounts(
+            ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime);
     DataInputStream input = new DataInputStream(System.in);
     Executor pool = Executors.newCachedThreadPool();
     while (true) {
@@ -113,7 +114,7 @@ public final class ExecutorMain {
         execution.stopRequested = start.stopRequested();
         execution.servedMillis = start.servedMillis();
         executions.put(start.lease().getKey(), execution);
-        pool.execute(execution::executeTask);
+        pool.execute(() -> execution.executeTask(cpuAccounts));
       } else if (message instanceof ExecutorMessage.Stop stop) {
         Optional.ofNullable(executions.get(stop.key()))
             .ifPresent(execution -> execution.stopRequested = true);
@@ -154,15 +155,6 @@ public final class ExecutorMain {
     return future.join();
   }
 
-  /** Returns this process's CPU time since the last call. */
-  private synchronized long takeCpuMillis() {
-    long previousMillis = reportedCpuMillis;
-    reportedCpuMillis =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime()
-            / 1_000_000;
-    return reportedCpuMillis - previousMillis;
-  }
-
   /** Sets {@link #diskFault} if the temporary directory has no room for a library's files. */
   private void probeDisk() {
     try {
@@ -196,7 +188,8 @@ public final class ExecutorMain {
       this.campaign = campaign;
     }
 
-    void executeTask() {
+    void executeTask(CpuAccounts cpuAccounts) {
+      CpuAccounts.Account account = cpuAccounts.openAccount();
       Completion completion;
       try {
         probeDisk();
@@ -233,7 +226,9 @@ public final class ExecutorMain {
                     step));
       }
       executions.remove(lease.getKey());
-      sendMessage(new ExecutorMessage.Finish(completion, takeCpuMillis(), abandonmentSeen));
+      sendMessage(
+          new ExecutorMessage.Finish(
+              completion, cpuAccounts.closeAccount(account), abandonmentSeen));
     }
 
     private void probeMachine() {
