@@ -103,7 +103,7 @@ final class FleetCommand {
           Path file)
       throws IOException, InterruptedException {
     CoordinatorClient client = coordinators.createClient();
-    AtomicFiles.replaceFile(
+    AtomicFiles.replaceLargeFile(
         file,
         draft -> {
           CoordinatorClient.Request<Path> download =
