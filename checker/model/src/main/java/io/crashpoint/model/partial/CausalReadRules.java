@@ -26,8 +26,11 @@ final class CausalReadRules {
   /** The replies that raised a node's revealed index, each with that index. */
   private final List<Vertex<Long>> replies = new ArrayList<>();
 
-  /** Each answered read, at its call. */
+  /** The answered reads that may be the first stale one of their node, each at its call. */
   private final List<Vertex<AnsweredRead>> reads = new ArrayList<>();
+
+  /** By node, its last element of {@link #reads}. */
+  private final Map<Integer, Vertex<AnsweredRead>> lastReads = new HashMap<>();
 
   CausalReadRules(MessageGraph.Builder builder) {
     this.builder = builder;
@@ -46,8 +49,19 @@ final class CausalReadRules {
       Vertex<Call> call = pendingCalls.remove(new Call(node, incarnation, answered.callId()));
       if (call != null) {
         var read = new AnsweredRead(node, incarnation, sequence, answered.state());
-        reads.add(new Vertex<>(node, call.sendCount(), call.receiptCount(), read));
+        recordRead(new Vertex<>(node, call.sendCount(), call.receiptCount(), read));
       }
+    }
+  }
+
+  /** Omits {@code read} if it can be stale only if the node's previous one is. */
+  private void recordRead(Vertex<AnsweredRead> read) {
+    Vertex<AnsweredRead> last = lastReads.get(read.node());
+    if (last == null
+        || read.receiptCount() > last.receiptCount()
+        || read.value().state().lastCommandIndex() < last.value().state().lastCommandIndex()) {
+      reads.add(read);
+      lastReads.put(read.node(), read);
     }
   }
 
