@@ -34,6 +34,7 @@ import io.crashpoint.task.TaskOutcome;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -215,6 +216,40 @@ class CampaignTasksIT {
 
     assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
     assertThat(result.terminalReport()).contains("seed s3seed differs");
+  }
+
+  @Test
+  void anExpiredMuteChangesTheKeyOfTheResumeLogButNotOfTheSubmission() throws Exception {
+    String mute = "muted: [{signature: 'no-progress: *', reason: Known, until: 2027-02-01}]";
+    List<String> logKeys = new ArrayList<>();
+    List<String> submissionKeys = new ArrayList<>();
+    try (Build build = loadBuild()) {
+      CampaignInputs read = readInputs(build, ConfigReader.parse("test", SHORT_RUNS + mute));
+      for (String time : List.of("2027-02-01T23:00:00Z", "2027-02-02T01:00:00Z")) {
+        CampaignInputs inputs =
+            new CampaignInputs(
+                read.config(),
+                read.canary(),
+                read.includes(),
+                read.baseline(),
+                read.gate(),
+                read.tracking(),
+                read.exemptGoals(),
+                read.failFast(),
+                read.timeLimitNanos(),
+                Instant.parse(time).toEpochMilli(),
+                read.commands(),
+                read.provenance(),
+                read.findingsDirectory());
+        ShuffledHost host = createHost();
+        FleetCampaign.submitCampaign(host, build, inputs, null, null);
+        logKeys.add(inputs.computeKey(build));
+        submissionKeys.add(host.getSubmissionKey());
+      }
+    }
+
+    assertThat(logKeys).doesNotHaveDuplicates();
+    assertThat(submissionKeys.get(1)).isEqualTo(submissionKeys.get(0));
   }
 
   @Test

@@ -71,6 +71,10 @@ final class ShuffledHost implements CampaignHost, TaskContext {
     return "campaign";
   }
 
+  String getSubmissionKey() {
+    return submission.key();
+  }
+
   @Override
   public CampaignOutcome followCampaign(String campaignId, ProgressListener listener)
       throws IOException, InterruptedException {

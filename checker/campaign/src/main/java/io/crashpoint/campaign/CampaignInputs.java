@@ -189,6 +189,17 @@ public record CampaignInputs(
 
   /** Returns a hash of {@code build} and all else that the results depend on. */
   public String computeKey(Build build) throws IOException {
+    HashStream64 hash = Hashing.komihash5_0().hashStream().putString(computeUndatedKey(build));
+    config
+        .policy()
+        .mutes()
+        .listMutes()
+        .forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));
+    return RunResult.formatDigest(hash.getAsLong());
+  }
+
+  /** Like {@link #computeKey}, but without which mutes have expired. */
+  public String computeUndatedKey(Build build) throws IOException {
     HashStream64 hash =
         Hashing.komihash5_0().hashStream().putString(build.id()).putBoolean(failFast);
     // The build id ignores the order of jars, which decides between two entries with one name.
@@ -199,11 +210,6 @@ public record CampaignInputs(
     hash.putByteArray(canary == null ? new byte[0] : Files.readAllBytes(canary.source()));
     hash.putString(gate == null ? "" : gate.oldBuildId() + gate.knownIds());
     hash.putString(tracking.toString());
-    config
-        .policy()
-        .mutes()
-        .listMutes()
-        .forEach(mute -> hash.putBoolean(mute.isActive(getStartDate())));
     for (int index = 0; index <= includes.size(); index++) {
       CampaignConfig searched = getSearchConfig(index);
       hash.putString(searched.text()).putString(searched.formatOptions().toString());

@@ -109,14 +109,15 @@ public final class FleetCampaign {
 
   /**
    * Also covers the options that change only the report or the history of findings. A fleet writes
-   * both from the first submission.
+   * both from the first submission. A campaign keeps its start date, and so its mutes, also for a
+   * client that attaches after midnight.
    */
   private static String computeSubmissionKey(Build build, CampaignInputs inputs)
       throws IOException {
     HashStream64 hash =
         Hashing.komihash5_0()
             .hashStream()
-            .putString(inputs.computeKey(build))
+            .putString(inputs.computeUndatedKey(build))
             .putString(build.bundle().name())
             .putString(String.valueOf(inputs.commands().configFile()))
             .putString(inputs.commands().targetArguments().toString());
