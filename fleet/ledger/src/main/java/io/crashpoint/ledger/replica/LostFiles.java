@@ -23,6 +23,13 @@ final class LostFiles {
     return campaignIds;
   }
 
+  private static void reportLostHistory(String series) {
+    System.err.println(
+        "warning: the finding history of '"
+            + series
+            + "' is not restored, because no --from source has an intact copy of its file");
+  }
+
   private static Set<String> deleteRows(Transaction transaction, String hash) throws SQLException {
     Set<String> campaignIds = new TreeSet<>();
     String name = UpdateRecorder.NAME_PREFIX + hash;
@@ -37,7 +44,12 @@ final class LostFiles {
                     hash);
             case "campaign" ->
                 transaction.queryRows("SELECT id " + rows, row -> row.getString(1), name);
-            case "finding_history" -> List.of();
+            case "finding_history" -> {
+              transaction
+                  .queryRows("SELECT series " + rows, row -> row.getString(1), name)
+                  .forEach(LostFiles::reportLostHistory);
+              yield List.of();
+            }
             default ->
                 transaction.queryRows("SELECT campaign_id " + rows, row -> row.getString(1), name);
           };

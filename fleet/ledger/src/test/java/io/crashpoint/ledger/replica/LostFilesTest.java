@@ -7,7 +7,10 @@ import io.crashpoint.ledger.Ledger;
 import io.crashpoint.task.CampaignProgress;
 import io.crashpoint.task.MergeResult;
 import io.crashpoint.task.Submission;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +76,35 @@ final class LostFilesTest {
       assertThat(ledger.campaigns().listIdsByActivity("")).containsExactly("cccccccccccc");
       assertThat(ledger.campaigns().findSpecification("cccccccccccc")).contains(createContent(5));
     }
+  }
+
+  @Test
+  void restoreNamesSeriesWhoseHistoryLacksFile() throws Exception {
+    Path source;
+    try (TestReplicas replicas = new TestReplicas(directory.resolve("source"), 1)) {
+      replicas.getBackups().formatDirectories();
+      ReplicatedDatabase database = replicas.startMembers();
+      Ledger.wrapDatabase(database).migrateSchema();
+      database.runTransaction(
+          transaction ->
+              transaction.executeUpdate(
+                  "INSERT INTO finding_history VALUES ('raft, night.yaml', 1, ?)",
+                  (Object) createContent(1)));
+      source = replicas.getDirectory(0);
+    }
+    Files.delete(source.resolve("files/" + ArtifactTable.computeHash(createContent(1))));
+
+    PrintStream standardError = System.err;
+    ByteArrayOutputStream messages = new ByteArrayOutputStream();
+    System.setErr(new PrintStream(messages, true, StandardCharsets.UTF_8));
+    try (TestReplicas restored = new TestReplicas(directory.resolve("restored"), 1)) {
+      restored.getBackups().restoreDirectories(List.of(source));
+    } finally {
+      System.setErr(standardError);
+    }
+
+    assertThat(messages.toString(StandardCharsets.UTF_8))
+        .contains("warning: the finding history of 'raft, night.yaml' is not restored");
   }
 
   private static void submitCampaign(Ledger ledger, String id, byte[] specification, byte[] jar) {
