@@ -199,6 +199,15 @@ final class PostgresLedgerCheck {
   }
 
   @Test
+  void keepsTokensIfUrlEnablesSavepoints() throws Exception {
+    try (Ledger saving = Ledger.openUrl(store.getUrl() + "&autosave=always")) {
+      saving.teams().createToken(new TeamToken.Request(TeamTable.computeHash("a"), "team", false));
+      saving.migrateSchema();
+      assertThat(saving.teams().listTokens()).singleElement().matches(token -> !token.revoked());
+    }
+  }
+
+  @Test
   void restoreOfDumpRevivesNoToken() throws Exception {
     String assignment = "URL='" + store.getUrl().substring("jdbc:".length()) + "'; ";
     TeamToken token =

@@ -74,8 +74,11 @@ final class PrimaryDataSource extends PGSimpleDataSource {
             host -> host.equals(failed.toString()) || host.equals(failed.getHost())));
   }
 
-  /** A rewritten batch has no update counts. The driver uses a parameter's last value. */
+  /**
+   * A rewritten batch has no update counts, and a savepoint changes the xmin that {@link
+   * PostgresRestoreDetector} compares. The driver uses a parameter's last value.
+   */
   private synchronized String formatUrl() {
-    return url.formatUrl(hosts) + "&reWriteBatchedInserts=false";
+    return url.formatUrl(hosts) + "&reWriteBatchedInserts=false&autosave=never";
   }
 }
