@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 
 /** The clock of a replica's timeouts, and the calls that wait for its disk. */
 interface ReplicaMachine {
@@ -12,6 +13,11 @@ interface ReplicaMachine {
 
   default long readNanos() {
     return System.nanoTime();
+  }
+
+  /** The clock of the Raft node's own timeouts. */
+  default long readRaftMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /** Returns what runs the tasks of the Raft executor {@code name} on {@code executor}. */

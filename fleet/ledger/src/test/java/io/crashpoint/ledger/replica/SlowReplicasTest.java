@@ -13,8 +13,12 @@ import java.util.Collections;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +27,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Slows a resource on all replicas. On the test's clock, each file or commit takes longer than the
  * first timeouts of a stall and of a request. A commit makes several calls to the log. The Raft
- * library keeps the real clock, so its own timeouts are left to its tests.
+ * library has another clock, which no slow call advances, so its own timeouts are left to its
+ * tests.
  */
 @Tag("long")
 final class SlowReplicasTest {
@@ -32,12 +37,31 @@ final class SlowReplicasTest {
   /** A replica reads its clock every 200 ms. */
   private static final long REAL_CALL_MILLIS = 250;
 
+  private static final long TICK_MILLIS = 5;
+
   /** Each member, and the replaced one again, needs one transfer; as many may be split votes. */
   private static final int MAX_NEW_TERM_COUNT = 2 * (MEMBER_COUNT + 1);
 
   @TempDir private Path directory;
   private volatile int callSeconds;
   private volatile Set<String> slowResources = Set.of();
+
+  /** Counts ticks, so that a pause or a lack of CPU in the test's JVM causes no election. */
+  private final AtomicLong raftMillis = new AtomicLong();
+
+  private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
+
+  @BeforeEach
+  void startTicker() {
+    var unused =
+        ticker.scheduleWithFixedDelay(
+            () -> raftMillis.addAndGet(TICK_MILLIS), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @AfterEach
+  void stopTicker() {
+    ticker.shutdown();
+  }
 
   /** Its clock advances only during a slow call. */
   private final class SlowMachine implements ReplicaMachine {
@@ -57,6 +81,11 @@ final class SlowReplicasTest {
     @Override
     public long readNanos() {
       return nanos.get();
+    }
+
+    @Override
+    public long readRaftMillis() {
+      return raftMillis.get();
     }
 
     @Override
