@@ -23,3 +23,18 @@ The upgrade mutant's script was left out. A scenario ends at its first violation
 
 The cost is in decided answers. Of the deciding case's recoveries that `LOG` accepts, 31% are now unknown at `MESSAGES`, 44% at `VOTERS` and 75% at `STATE_MACHINE`.
 A crash before the sync of a received entry is the common case.
+
+## Can more be decided?
+
+Mostly not. A build that calls `onLogDurable` at each append, and differs in nothing else, has the good library's messages and storage calls.
+Of the deciding case's 5,807 recoveries, `LOG` rejects the data of 1,353 for that build, and of none for the good library.
+No lower level can tell the two apart, so those stay unknown, whether or not the crash lost a write.
+
+| Level | Decided | Unknown: lost an appended entry | Unknown: had an input that it did not append | Decided in B's install, of 501 |
+|---|---|---|---|---|
+| `MESSAGES` | 3,954 | 1,353 | 500 | 489 |
+| `VOTERS` | 3,227 | 1,353 | 1,227 | 62 |
+| `STATE_MACHINE` | 1,400 | 1,353 | 3,054 | 0 |
+
+At `MESSAGES`, 312 of the 500 are the empty node D after an append request beyond its log. A decoded request has only its last index, and a rejection does not name its request.
+The other 188 are the leader with a request that it has not yet appended. Below `MESSAGES`, B's snapshot chunks cannot be told from append requests.

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lower claim level may answer unknown, but never correct where LOG answers incorrect. */
@@ -51,9 +52,10 @@ class ClaimLevelAgreementIT {
   }
 
   /** Between the rename of a snapshot and the sync of its directory, either history can return. */
-  @Test
-  void sweepAnswersUnknownOnlyIfACrashCanLoseAWrittenInstall(@TempDir Path directory)
-      throws IOException {
+  @ParameterizedTest
+  @CsvSource({"'A, B, C', correct", "'A, B, D', unknown"})
+  void sweepAnswersUnknownOnlyIfACrashCanLoseAWrittenInstall(
+      String voters, String expectedVotersAnswer, @TempDir Path directory) throws IOException {
     Launcher launcher = new Launcher(directory);
     Path file =
         launcher.writeFile(
@@ -62,9 +64,10 @@ class ClaimLevelAgreementIT {
             sweep: {nodes: B, phase: install}
             disk: {model: portable}
             library: {retained_entries: 0}
-            steps: [{elect: A}, {write: 2}, {isolate: B}, {wait: 1s}, {write: 9}, {snapshot: A},
-              {wait: 10s}, {heal: B}, {catch_up: B}]
-            """);
+            steps: [{elect: A}, {write: 2}, {isolate: B}, {wait: 1s}, {change_voters: [%s]},
+              {write: 9}, {snapshot: A}, {wait: 10s}, {heal: B}, {catch_up: B}]
+            """
+                .formatted(voters));
     Path bundle =
         RaftVariantBundle.createBundle(directory, ReducedClaimsTarget.MessagesLevel.class);
 
@@ -77,7 +80,7 @@ class ClaimLevelAgreementIT {
     assertThat(output)
         .containsPattern("correct +correct +old +A")
         .containsPattern("correct +correct +new ")
-        .containsPattern("unknown +unknown +old or new ")
+        .containsPattern("unknown +" + expectedVotersAnswer + " +old or new ")
         .doesNotContainPattern("correct +correct +old or new ");
   }
 

@@ -21,12 +21,14 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leads term 3, and has applied the commands 1 to 4 at those indexes. B then recovers. */
 class ReadBackBelowLogTest {
   private static final int A = 0;
   private static final int B = 1;
+  private static final int C = 2;
   private static final Configuration VOTERS = new Configuration(0b111, 0, 0);
   private static final Configuration ABANDONED_VOTERS = new Configuration(0b1111, 0, 0);
   private static final long UNSAVED_COMMAND = 9;
@@ -34,7 +36,7 @@ class ReadBackBelowLogTest {
   private final TraceValidator validator =
       new TraceValidator(
           ProtocolProfile.JOINT_CONSENSUS.withClaimLevel(ClaimLevel.MESSAGES), VOTERS, true);
-  private final long[] sequences = new long[2];
+  private final long[] sequences = new long[3];
   private final List<StateDigest> states = new ArrayList<>(List.of(StateDigest.EMPTY));
 
   @BeforeEach
@@ -272,6 +274,35 @@ class ReadBackBelowLogTest {
         .isEqualTo(acknowledged);
   }
 
+  /** A held index 4 at the request, so the entry of its change has a higher index. */
+  @ParameterizedTest
+  @CsvSource({"4, CORRECT", "5, UNKNOWN"})
+  void requestedChangeLeavesVotersUnknownOnlyIfAReceivedEntryCanHoldIt(
+      long receivedIndex, Answer expected) {
+    validator.recordMembershipRequest(A, ABANDONED_VOTERS.voters());
+    receiveAppend(3, receivedIndex);
+
+    RecoveryCheck check = checkRecovery(2, 2, states.get(2), VOTERS);
+
+    assertThat(check.data()).isEqualTo(Answer.UNKNOWN);
+    assertThat(check.voters()).isEqualTo(expected);
+  }
+
+  /** C leads term 4 and has saved index 6, of which A, still leading term 3, knows nothing. */
+  @Test
+  void deposedLeaderCanAppendARequestedChangeBelowTheSavedIndex() {
+    recordEvent(C, new Event.Started(Event.DiskOrigin.RETAINED));
+    recordEvent(C, new Event.Recovered(createState(4, 4, states.get(4), VOTERS)));
+    recordEvent(C, new Event.BecameLeader(4));
+    long digest = Digests.extendState(states.get(4).digest(), UNSAVED_COMMAND);
+    recordEvent(C, new Event.Applied(6, UNSAVED_COMMAND, digest));
+    validator.recordMembershipRequest(A, ABANDONED_VOTERS.voters());
+    receiveAppend(3, 5);
+
+    assertThat(validator.getSavedIndex()).isEqualTo(6);
+    assertThat(checkRecovery(4, 4, states.get(4), VOTERS).voters()).isEqualTo(Answer.UNKNOWN);
+  }
+
   @Test
   void restoredSnapshotIsTheInstalledHistory() {
     recordEvent(B, new Event.SnapshotRestored(states.get(4), 1));
@@ -285,6 +316,11 @@ class ReadBackBelowLogTest {
     recordEvent(B, new Event.Failed(Event.FailureKind.DIVERGED, "another digest", false));
 
     assertThat(validator.getFirstViolation().data()).isEqualTo(Answer.INCORRECT);
+  }
+
+  private void receiveAppend(long term, long index) {
+    Message append = new Message(Message.Kind.APPEND_REQUEST, term, index, term, false);
+    recordEvent(B, new Event.MessageReceived(1, A, append));
   }
 
   private void recordEvent(int node, Event event) {

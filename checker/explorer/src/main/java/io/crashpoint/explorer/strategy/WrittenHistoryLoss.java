@@ -1,13 +1,17 @@
 package io.crashpoint.explorer.strategy;
 
 import io.crashpoint.disk.Loss;
+import io.crashpoint.explorer.RecoveryAnswer;
+import io.crashpoint.model.Answer;
 import io.crashpoint.model.state.RecoveryObligation;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.step.FaultEffect;
 import io.crashpoint.simulator.fault.HostObligation;
 import io.crashpoint.simulator.node.IsolatedNode;
 import io.crashpoint.trace.ClaimLevel;
+import io.crashpoint.trace.Configuration;
 import io.crashpoint.trace.RecoveredState;
+import io.crashpoint.trace.SnapshotMetadata;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import java.util.Map;
 
@@ -22,13 +26,16 @@ final class WrittenHistoryLoss {
   private WrittenHistoryLoss() {}
 
   /**
-   * Returns whether {@code effect} loses a part of the history that a process kill at {@code point}
-   * keeps.
+   * Returns {@code answer} with unknown data if {@code effect} loses a part of the history that a
+   * process kill at {@code point} keeps, and with unknown voters if that part has other voters.
    *
    * @param recovered what the cluster's node recovered; for a host, one of its groups
    */
-  static boolean losesWrittenHistory(
-      CapturedCrashPoint point, FaultEffect effect, RecoveredState recovered) {
+  static RecoveryAnswer addLoss(
+      RecoveryAnswer answer,
+      CapturedCrashPoint point,
+      FaultEffect effect,
+      RecoveredState recovered) {
     HostObligation host = point.host();
     ClaimLevel level = point.validator().getClaimLevel();
     boolean mayHoldUnseenHistory =
@@ -37,16 +44,38 @@ final class WrittenHistoryLoss {
                 ? mayHoldUnseenHistory(point.obligation(), recovered.lastIndex())
                 : host.groups().stream()
                     .anyMatch(group -> mayHoldUnseenHistory(group.obligation(), 0)));
-    if (level == ClaimLevel.LOG || effect.kind() != FaultKind.POWER_LOSS || !mayHoldUnseenHistory) {
-      return false;
+    if (level == ClaimLevel.LOG
+        || effect.kind() != FaultKind.POWER_LOSS
+        || !mayHoldUnseenHistory
+        || (answer.data() != Answer.CORRECT && answer.voters() != Answer.CORRECT)) {
+      return answer;
     }
     Map<Integer, RecoveredState> states =
         host == null ? Map.of(0, recovered) : recoverStates(point, effect);
-    return recoverStates(point, KILL).entrySet().stream()
-        .anyMatch(
-            written ->
-                written.getValue().lastIndex()
-                    > states.getOrDefault(written.getKey(), written.getValue()).lastIndex());
+    RecoveryAnswer result = answer;
+    for (Map.Entry<Integer, RecoveredState> written : recoverStates(point, KILL).entrySet()) {
+      RecoveredState state = states.get(written.getKey());
+      if (state != null && written.getValue().lastIndex() > state.lastIndex()) {
+        result =
+            result.combineAnswers(
+                Answer.UNKNOWN,
+                lacksConfiguration(state, written.getValue()) ? Answer.UNKNOWN : Answer.CORRECT);
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether {@code written} has other voters than {@code state} after the latter's end. */
+  private static boolean lacksConfiguration(RecoveredState state, RecoveredState written) {
+    Configuration actual = state.configuration();
+    SnapshotMetadata snapshot = written.snapshot();
+    return !actual.equals(written.configuration())
+        || (snapshot != null
+            && snapshot.index() > state.lastIndex()
+            && !actual.equals(snapshot.configuration()))
+        || written.entries().stream()
+            .filter(entry -> entry.index() > state.lastIndex() && entry.configuration() != null)
+            .anyMatch(entry -> !actual.equals(entry.configuration()));
   }
 
   /** The decoded messages show every other entry of a follower. */

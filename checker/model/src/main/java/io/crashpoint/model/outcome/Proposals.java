@@ -10,8 +10,11 @@ import java.util.Set;
 
 /** The clients' commands and the membership requests, numbered from 1 in the order of the calls. */
 final class Proposals {
-  /** {@code voters} is 0 for a request that changes only the learners. */
-  private record MembershipRequest(long number, long voters, long savedIndex) {}
+  /**
+   * @param voters 0 for a request that changes only the learners
+   * @param leaderIndex an index through which its leader held the saved history; 0 if unknown
+   */
+  private record MembershipRequest(long number, long voters, long savedIndex, long leaderIndex) {}
 
   /** A call whose command is neither applied nor refused. */
   private static final class PendingCall {
@@ -92,8 +95,20 @@ final class Proposals {
     }
   }
 
-  void addMembershipRequest(long voters, long savedIndex) {
-    requests.add(new MembershipRequest(++count, voters, savedIndex));
+  void addMembershipRequest(long voters, long savedIndex, long leaderIndex) {
+    requests.add(new MembershipRequest(++count, voters, savedIndex, leaderIndex));
+  }
+
+  /**
+   * Returns the number of the last request among the first {@code proposalCount} proposals that can
+   * have added an entry at or below {@code index}, or 0.
+   */
+  long findLastRequestNumber(long proposalCount, long index) {
+    return requests.stream()
+        .filter(request -> request.number() <= proposalCount && request.leaderIndex() < index)
+        .mapToLong(MembershipRequest::number)
+        .max()
+        .orElse(0);
   }
 
   /**

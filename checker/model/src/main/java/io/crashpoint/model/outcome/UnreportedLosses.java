@@ -38,9 +38,14 @@ record UnreportedLosses(
 
   boolean mayLackConfiguration() {
     LogBound bound = obligation.logBound;
+    // A decoded message carries no entry above the bound's index.
+    long proposalCount =
+        Math.max(
+            bound.undecodedProposalCount(),
+            history.proposals.findLastRequestNumber(bound.proposalCount(), bound.index()));
     return mayLackEntry()
         && (history.getConfiguration(bound.index()).getKey() > getContinuedIndex()
-            || mayLackRequestedConfiguration(bound.proposalCount()));
+            || mayLackRequestedConfiguration(proposalCount));
   }
 
   /** Returns whether the last entry can have reached the node while it was recovering. */
