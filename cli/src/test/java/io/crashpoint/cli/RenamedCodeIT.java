@@ -49,6 +49,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
@@ -204,6 +205,34 @@ class RenamedCodeIT {
 
       assertThat(new FindingMatcher(build, config, Set.of()).matchRun(outcome, causes))
           .isEqualTo(FindingMatcher.Match.UNKNOWN);
+    }
+  }
+
+  /** Whether a trial can test a run's I/O error depends on the run's timing. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "mishandled-error on hard-state.tmp: cannot-restart | crash-window after rename of hard-state.tmp: cannot-restart, after an I/O error | UNKNOWN",
+        "crash-window after delete of log/N.log, after an I/O error | mishandled-error on log/N.log, then delete of log/N.log | UNKNOWN",
+        "mishandled-error on hard-state.tmp: cannot-restart | crash-window after rename of hard-state.tmp: cannot-restart | UNRELATED"
+      })
+  void anUntestedErrorMayBeTheMishandledOne(
+      String recorded, String actual, FindingMatcher.Match expected) {
+    String mutant = "torn-tail-treated-as-fatal";
+    Path jar = Launcher.buildMutant(mutant);
+    String text = findFinding(mutant, jar).text();
+    CampaignConfig config =
+        ConfigReader.parse(
+            "other", text.replaceFirst("signature: .*", "signature: '" + recorded + "'"));
+
+    try (Build build = ScriptRuns.loadBuild("raft", jar)) {
+      RunOutcome outcome =
+          Simulation.runScenario(build.target(), build.createScenario(config), RunListener.NONE);
+      Cause cause = new Cause(actual, "", "", "", List.of(), List.of());
+
+      assertThat(new FindingMatcher(build, config, Set.of()).matchRun(outcome, List.of(cause)))
+          .isEqualTo(expected);
     }
   }
 

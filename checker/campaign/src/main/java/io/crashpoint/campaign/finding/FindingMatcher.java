@@ -103,6 +103,29 @@ public final class FindingMatcher {
     if (otherIds.contains(cause.id())) {
       return Match.UNRELATED;
     }
+    Match match = matchSignature(violation, cause);
+    String recorded = header.getOrDefault("signature", "");
+    return match == Match.UNRELATED
+            && (mayBeSameError(recorded, cause.signature(), violation)
+                || mayBeSameError(cause.signature(), recorded, violation))
+        ? Match.UNKNOWN
+        : match;
+  }
+
+  /**
+   * A run's timing decides whether a trial can test its I/O error, so one bug shows with both a
+   * {@code tested} and an {@code untested} signature. The rule that removed data breaks varies.
+   */
+  private boolean mayBeSameError(String tested, String untested, Violation violation) {
+    if (!tested.startsWith(Cause.MISHANDLED_ERROR)
+        || !untested.contains(Cause.UNTESTED_ERROR_SUFFIX)) {
+      return false;
+    }
+    String call = ParsedSignature.parseSignature(untested).formatCausalCall();
+    return hasRule(violation) || (!call.isEmpty() && tested.contains(", then " + call));
+  }
+
+  private Match matchSignature(Violation violation, Cause cause) {
     ParsedSignature actual = ParsedSignature.parseSignature(cause.signature());
     // One missing sync breaks different rules, so its signature names none.
     if (!hasRule(violation) && !actual.template().equals(expected.template())) {

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * coarser signatures.
  */
 final class CauseBuilder {
-  private static final String MISHANDLED_ERROR = "mishandled-error";
   private static final String UNKNOWN_CAUSE = "Cause unknown: ";
 
   private final NodeHistory history;
@@ -133,7 +132,7 @@ final class CauseBuilder {
    */
   Cause markUntestedError(Cause window) {
     return new Cause(
-        sanitizeSignature(window.signature() + ", after an I/O error"),
+        sanitizeSignature(window.signature() + Cause.UNTESTED_ERROR_SUFFIX),
         UNKNOWN_CAUSE + Consequences.describeViolation(observed.violation().rule()),
         window.summary() + " No trial shows whether that needs one of the earlier I/O errors.",
         "",
@@ -148,7 +147,7 @@ final class CauseBuilder {
       // The method that ignores a byte count is the bug, whichever file it writes.
       String method = ioError.listFrames().get(0).formatMethod();
       return createCause(
-          MISHANDLED_ERROR + ": short write in " + method,
+          Cause.MISHANDLED_ERROR + ": short write in " + method,
           method + " ignores a short write",
           "The rest of a short %s is never written, so a later recovery breaks %s."
               .formatted(ioError.getName(), getRuleId(symptom)),
@@ -162,7 +161,7 @@ final class CauseBuilder {
     String source = anyError ? " in recovery" : " on " + ioError.getRole();
     addAction("then", action);
     return createCause(
-        MISHANDLED_ERROR
+        Cause.MISHANDLED_ERROR
             + source
             + (removesData(action) ? ", then " + action.formatKey() : ": " + getRuleId(symptom)),
         "An I/O error" + source + " does not prevent the " + action.formatKey(),
@@ -181,7 +180,7 @@ final class CauseBuilder {
             + sync.getRole()
             + (afterRestart ? " before a restart" : sync.formatSite());
     return createCause(
-        MISHANDLED_ERROR + ": " + call,
+        Cause.MISHANDLED_ERROR + ": " + call,
         "The data of a " + call + " is treated as durable",
         "The failed %s discards written bytes, on which the %s%s relies, so a crash breaks %s."
             .formatted(
@@ -197,7 +196,7 @@ final class CauseBuilder {
     addAction("failed", ioError);
 
     return createCause(
-        MISHANDLED_ERROR + " in recovery on " + ioError.getRole() + ioError.formatSite(),
+        Cause.MISHANDLED_ERROR + " in recovery on " + ioError.getRole() + ioError.formatSite(),
         "Recovery ignores a failed " + ioError.formatKey(),
         "Recovery goes on after the failed %s, and breaks %s."
             .formatted(ioError.getName(), getRuleId(observed)),

@@ -32,6 +32,12 @@ public record Cause(
   /** Starts the signature of a crash window. */
   public static final String CRASH_WINDOW = "crash-window";
 
+  /** Starts the signature of a mishandled I/O error. */
+  public static final String MISHANDLED_ERROR = "mishandled-error";
+
+  /** Follows the signature of a window that may need an I/O error which no trial has tested. */
+  public static final String UNTESTED_ERROR_SUFFIX = ", after an I/O error";
+
   /** What a stack contributes to its cause. */
   public enum StackKind {
     /** A call, claim, message or exception that is part of it. */
