@@ -92,6 +92,13 @@ class TaskDeadlineTest {
         .isTrue();
   }
 
+  /** Both should be overdue 120 s after the limit. */
+  @Test
+  void lateTasksOfAFleetMissTheDeadlineBecauseOfOpenBug() {
+    assertThat(findOverdueSeconds(1_000, 1_100, TaskDeadline::isRunOverdue)).isGreaterThan(1_120);
+    assertThat(findOverdueSeconds(1_000, 1_100, TaskDeadline::isReplayOverdue)).isEqualTo(-1);
+  }
+
   @Test
   void repeatedAttemptFinishesItsReplays() {
     ManualClock clock = new ManualClock();

@@ -295,6 +295,20 @@ class NodeThreadsTest {
         .endsWith("retryAppend");
   }
 
+  /** The fake node refuses every read with either program, so both should have one site. */
+  @Test
+  void stallNamesAnIncidentalExceptionBecauseOfOpenBug() {
+    String steps = "steps: [settle]";
+    assertThat(
+            runProgram(SIMULATED, "retryOnceAndIdle", steps, Capability.LINEARIZABLE_READS)
+                .failureSite())
+        .isEqualTo("the cluster answered no read");
+    assertThat(
+            runProgram(SIMULATED, "retryForever", steps, Capability.LINEARIZABLE_READS)
+                .failureSite())
+        .endsWith("retryAppend");
+  }
+
   @Test
   void stallNamesNoExceptionAfterWhichItsThreadContinued() {
     RunOutcome outcome =
