@@ -14,7 +14,4 @@ A missing option mattered only if a jar held its name or a prefix of it.
 
 ## Fix
 
-The sandbox records the names that a target looks up, and those options matter too.
-
-Counting every name after a call of `System.getProperties` did not work: runs of Ratis and Kafka make that call, so a CI job's build number would prevent each fix.
-A loop over all properties, and a lookup in an unmodified class, are therefore still judged by the jars' text.
+[A replay without the option](iterated-property-reads-as-fixed.md) decides whether the finding needs it. A first fix recorded the names that a target looks up, which missed a loop over all properties.

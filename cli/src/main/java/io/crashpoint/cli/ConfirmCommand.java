@@ -1,17 +1,24 @@
 package io.crashpoint.cli;
 
 import io.crashpoint.campaign.finding.BisectCheck;
+import io.crashpoint.campaign.finding.PropertyTrials;
+import io.crashpoint.campaign.finding.ReplayJvmPool;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.SavedBuilds;
+import io.crashpoint.explorer.WatchedTask;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigException;
 import io.crashpoint.scenario.config.ConfigReader;
 import io.crashpoint.scenario.config.ScenarioWriter;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.Simulation;
+import io.crashpoint.simulator.recording.RunListener;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -60,7 +67,8 @@ final class ConfirmCommand implements Callable<Integer> {
       }
       SortedMap<String, String> header = new TreeMap<>(finding.finding());
       header.remove(Build.PROPERTIES_KEY);
-      header.putAll(build.describeOrigin());
+      header.remove(Build.NEEDED_PROPERTIES_KEY);
+      header.putAll(build.describeOrigin(findNeededNames(build, finding)));
       header.remove("trace_digest");
       Files.createDirectories(outputFile.toAbsolutePath().resolve("..").normalize());
       Files.writeString(
@@ -71,5 +79,18 @@ final class ConfirmCommand implements Callable<Integer> {
     }
     output.println("confirmed: " + rule + " recurred; wrote " + outputFile);
     return ExitStatus.PASS;
+  }
+
+  private static List<String> findNeededNames(Build build, CampaignConfig finding) {
+    Scenario scenario = build.createScenario(finding);
+    long traceDigest =
+        WatchedTask.callWatched(
+                "the run of a finding",
+                () -> Simulation.runScenario(build.target(), scenario, RunListener.NONE))
+            .traceDigest();
+    try (ReplayJvmPool pool = new ReplayJvmPool(build, 1)) {
+      return new PropertyTrials(build, pool, () -> false)
+          .findNeededNames(finding.text(), traceDigest);
+    }
   }
 }

@@ -133,7 +133,8 @@ class FindingEvidenceIT {
                 Set.of(),
                 "",
                 Instant.EPOCH,
-                () -> true);
+                () -> true,
+                /* propertyTrials= */ null);
       }
 
       Evidence replayed =

@@ -137,29 +137,48 @@ class MissingEvidenceIT {
   }
 
   @Test
-  void aPassWithoutAnIteratedPropertyReadsAsAFixBecauseOfOpenBug() throws IOException {
-    Launcher.Result result =
-        replayWithoutProperty(
-            "System.getProperties().stringPropertyNames().stream().anyMatch(\"STRICT_MODE\"::equalsIgnoreCase)");
+  void aPassWithoutAnIteratedPropertyIsNoFix() throws IOException {
+    String condition =
+        "System.getProperties().stringPropertyNames().stream().anyMatch(\"STRICT_MODE\"::equalsIgnoreCase)";
 
-    ExpectedFailure.expectFailure(
-        "iterated-property-reads-as-fixed", "but was: 0", () -> result.assertStatus(3));
+    assertThat(replayWithoutProperty(condition).assertStatus(3).output())
+        .contains("the system properties [strict_mode]");
   }
 
-  /** Replays a finding that needs {@code condition} on another build that still has its bug. */
-  private Launcher.Result replayWithoutProperty(String condition) throws IOException {
-    Launcher recorder =
-        new Launcher(
-            directory,
-            Map.of("JAVA_OPTS", "-Xmx1g -XX:TieredStopAtLevel=1 -Dstrict_mode=true -Dci.job=41"));
+  /** The library looks up ci.job too, whose value has no effect. */
+  @Test
+  void aPropertyThatALoopOnlyCopiesPreventsNoFix() throws IOException {
+    String loop = "System.getProperties().stringPropertyNames().stream().map(System::getProperty)";
+    Launcher first = createJobLauncher(41);
+    String file = recordFinding(first, loop + ".toList().size() > 0");
+    Path fixedLibrary = first.buildFailingRecovery(loop + ".toList().isEmpty()");
+
+    createJobLauncher(42).runCommand("replay", file, "--library", fixedLibrary).assertStatus(0);
+  }
+
+  private Launcher createJobLauncher(int jobNumber) {
+    return new Launcher(
+        directory,
+        Map.of(
+            "JAVA_OPTS",
+            "-Xmx1g -XX:TieredStopAtLevel=1 -Dstrict_mode=true -Dci.job=" + jobNumber));
+  }
+
+  /** Returns the finding file of a library whose recovery fails if {@code condition} holds. */
+  private static String recordFinding(Launcher recorder, String condition) throws IOException {
     recorder.writeFile("campaign.yaml", "runs: 1\nstrategy: random\nsteps: [elect]");
     Path library = recorder.buildFailingRecovery(condition);
     recorder
         .runCommand(
             "check", "campaign.yaml", "--library", library, "--fail-fast", "--output", "out")
         .assertStatus(1);
-    String file =
-        "out/findings/" + recorder.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+    return "out/findings/" + recorder.readSummary("out").at("/findings/0/id").asText() + ".yaml";
+  }
+
+  /** Replays a finding that needs {@code condition} on another build that still has its bug. */
+  private Launcher.Result replayWithoutProperty(String condition) throws IOException {
+    Launcher recorder = createJobLauncher(41);
+    String file = recordFinding(recorder, condition);
     Path laterLibrary = recorder.buildFailingRecovery("entries != null && " + condition);
     return new Launcher(directory).runCommand("replay", file, "--library", laterLibrary);
   }

@@ -2,6 +2,7 @@ package io.crashpoint.campaign.explain;
 
 import io.crashpoint.campaign.finding.ScenarioVariants;
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.campaign.library.SavedBuilds;
 import io.crashpoint.report.Formats;
 import io.crashpoint.report.evidence.Evidence;
@@ -32,6 +33,7 @@ import io.crashpoint.triage.shrink.RandomShrinker;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -92,13 +94,20 @@ public final class Explainer {
     }
   }
 
+  /** The trials that recorded {@code file} still hold if its options are those of this JVM. */
+  private Map<String, String> describeOrigin() {
+    return LibraryProperties.formatHashes().equals(file.finding().get(Build.PROPERTIES_KEY))
+        ? build.describeOrigin(LibraryProperties.listNeededNames(file.finding()))
+        : build.describeOrigin();
+  }
+
   private Explanation runPhases() {
     FailingRun original = reproduceFinding();
     FailingRun run = shrinkRun(original);
 
     String draft =
         run.createFinding("")
-            .formatFile(SavedBuilds.chooseTargetName(build, file), build.describeOrigin());
+            .formatFile(SavedBuilds.chooseTargetName(build, file), describeOrigin());
     CampaignConfig config = ConfigReader.parse(Explanation.FINDING_FILE_NAME, draft);
     Finding finding =
         run.createFinding(build.createFactory(config).formatSeed(Schedule.createFresh(0, 0)));
@@ -167,7 +176,7 @@ public final class Explainer {
         run.getCause(),
         measureRun(original),
         measureRun(run),
-        finding.formatFile(SavedBuilds.chooseTargetName(build, file), build.describeOrigin()),
+        finding.formatFile(SavedBuilds.chooseTargetName(build, file), describeOrigin()),
         recording.evidence(),
         locations,
         contrast.getResult(),

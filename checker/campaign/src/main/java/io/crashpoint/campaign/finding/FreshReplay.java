@@ -84,13 +84,20 @@ public final class FreshReplay {
     }
   }
 
-  /** Requests a replay of the finding {@code file}, on the build of {@code target}. */
-  static void writeRequest(OutputStream stream, Path file, LoadedTarget target) throws IOException {
+  /**
+   * Requests a replay of the finding {@code file}, on the build of {@code target}. The request has
+   * every system property except {@code omittedNames}.
+   */
+  static void writeRequest(
+      OutputStream stream, Path file, LoadedTarget target, List<String> omittedNames)
+      throws IOException {
     DataOutputStream output = new DataOutputStream(stream);
     output.write(REQUEST_MARKER);
     output.writeUTF(file.toUri().toString());
     ByteArrayOutputStream properties = new ByteArrayOutputStream();
-    copyStringProperties().store(properties, null);
+    Properties values = copyStringProperties();
+    omittedNames.forEach(values::remove);
+    values.store(properties, null);
     output.writeInt(properties.size());
     properties.writeTo(output);
     target.getRewrittenClasses().writeClasses(output);

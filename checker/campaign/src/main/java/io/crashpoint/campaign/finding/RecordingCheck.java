@@ -2,7 +2,6 @@ package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.campaign.library.LibraryProperties;
-import io.crashpoint.sandbox.runtime.SystemProperties;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
 import io.crashpoint.scenario.config.Profile;
@@ -35,7 +34,7 @@ public final class RecordingCheck {
             .stream()
             .filter(
                 name ->
-                    SystemProperties.wasRead(name)
+                    LibraryProperties.listNeededNames(config.finding()).contains(name)
                         || LibraryProperties.isNamedIn(build.bundle().listAllJars(), name))
             .toList();
     if (!changedNames.isEmpty()) {

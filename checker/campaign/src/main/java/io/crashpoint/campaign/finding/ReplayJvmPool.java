@@ -65,13 +65,17 @@ public final class ReplayJvmPool implements AutoCloseable {
     return (int) Math.max(MIN_JVM_COUNT, Math.min(coreCount / CORES_PER_JVM, fittingCount));
   }
 
-  /** Repeats the replay if its JVM ends without a result, as after a kill or a long pause. */
-  Result replayFile(Path file, BooleanSupplier overdue) throws IOException {
+  /**
+   * Repeats the replay if its JVM ends without a result, as after a kill or a long pause. A replay
+   * without the system properties {@code omittedNames} has a JVM of its own.
+   */
+  Result replayFile(Path file, List<String> omittedNames, BooleanSupplier overdue)
+      throws IOException {
     jvmPermits.acquireUninterruptibly();
     try {
       for (int attempt = 1; ; attempt++) {
         try {
-          return attemptReplay(file, overdue);
+          return attemptReplay(file, omittedNames, overdue);
         } catch (IOException exception) {
           if (overdue.getAsBoolean()) {
             throw new CancellationException("the replay outlasted the time limit");
@@ -86,10 +90,11 @@ public final class ReplayJvmPool implements AutoCloseable {
     }
   }
 
-  private Result attemptReplay(Path file, BooleanSupplier overdue) throws IOException {
-    IdleJvm jvm = idleJvms.poll();
+  private Result attemptReplay(Path file, List<String> omittedNames, BooleanSupplier overdue)
+      throws IOException {
+    IdleJvm jvm = omittedNames.isEmpty() ? idleJvms.poll() : null;
     if (jvm == null || !jvm.process().isAlive()) {
-      jvm = new IdleJvm(startProcess(), 0);
+      jvm = new IdleJvm(startProcess(omittedNames), 0);
     }
     Process process = jvm.process();
     CompletableFuture<Void> timeout =
@@ -98,10 +103,14 @@ public final class ReplayJvmPool implements AutoCloseable {
             CompletableFuture.delayedExecutor(REPLAY_TIMEOUT_MINUTES, TimeUnit.MINUTES));
     stopWhenOverdue(process, overdue, timeout);
     try {
-      FreshReplay.writeRequest(process.getOutputStream(), file, build.target());
+      FreshReplay.writeRequest(process.getOutputStream(), file, build.target(), omittedNames);
       String[] fields = readResult(process.inputReader(StandardCharsets.UTF_8)).split(" ", 2);
       double cpuSeconds = Double.parseDouble(fields[1]);
-      releaseJvm(new IdleJvm(process, cpuSeconds));
+      if (omittedNames.isEmpty()) {
+        releaseJvm(new IdleJvm(process, cpuSeconds));
+      } else {
+        stopProcess(process);
+      }
       return new Result(fields[0], cpuSeconds - jvm.cpuSeconds());
     } catch (IOException | RuntimeException exception) {
       stopProcess(process);
@@ -149,7 +158,7 @@ public final class ReplayJvmPool implements AutoCloseable {
   }
 
   /** The child skips the optimizing compiler, which would cost more than its few short runs. */
-  private Process startProcess() throws IOException {
+  private Process startProcess(List<String> omittedNames) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(
@@ -190,7 +199,9 @@ public final class ReplayJvmPool implements AutoCloseable {
         .filter(name -> name.startsWith("jdk.incubator."))
         .forEach(name -> command.add("--add-modules=" + name));
     // A target lists these names. Their values, which may be secret, come with each request.
-    TargetProperties.listLibraryNames().forEach(name -> command.add("-D" + name));
+    TargetProperties.listLibraryNames().stream()
+        .filter(name -> !omittedNames.contains(name))
+        .forEach(name -> command.add("-D" + name));
     command.add("-Xmx" + Runtime.getRuntime().maxMemory());
     String classArchive = System.getProperty("crashpoint.archive");
     if (classArchive != null) {

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -21,7 +22,35 @@ import java.util.zip.ZipFile;
 
 /** The system properties with which a user configures the library under test. */
 public final class LibraryProperties {
+  private static final Map<String, List<String>> UNNAMED_OPTIONS_BY_BUILD =
+      new ConcurrentHashMap<>();
+
   private LibraryProperties() {}
+
+  /** Returns the names in {@link #formatHashes} for which {@link #isNamedIn} is false. */
+  public static List<String> listUnnamedOptions(Build build) {
+    return UNNAMED_OPTIONS_BY_BUILD.computeIfAbsent(
+        build.id(),
+        id ->
+            readProperties().keySet().stream()
+                .filter(name -> !TargetProperties.isToolProperty(name))
+                .filter(name -> !isNamedIn(build.bundle().listAllJars(), name))
+                .toList());
+  }
+
+  static String formatNames(List<String> names) {
+    return names.stream()
+        .map(name -> URLEncoder.encode(name, StandardCharsets.UTF_8))
+        .collect(Collectors.joining(" "));
+  }
+
+  /** Returns the names under {@link Build#NEEDED_PROPERTIES_KEY} in a finding's {@code header}. */
+  public static List<String> listNeededNames(Map<String, String> header) {
+    return Stream.of(header.getOrDefault(Build.NEEDED_PROPERTIES_KEY, "").split(" ", -1))
+        .filter(name -> !name.isEmpty())
+        .map(name -> URLDecoder.decode(name, StandardCharsets.UTF_8))
+        .toList();
+  }
 
   /**
    * Returns "NAME=HASH" for each property that a finding of this JVM may need, separated by spaces.

@@ -157,7 +157,8 @@ final class OldBuildExecutor implements AutoCloseable {
             Set.of(),
             "",
             Instant.ofEpochMilli(inputs.startTimeMillis()),
-            overdue)
+            overdue,
+            /* propertyTrials= */ null)
         .fileText();
   }
 

@@ -12,7 +12,6 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +69,6 @@ public final class SystemProperties {
     @Override
     public @Nullable String getProperty(String name) {
       String value = super.getProperty(name);
-      // A loop over all properties looks up every present name.
-      if (value == null) {
-        READ_NAMES.add(name);
-      }
       return value == null && !listedNames.contains(name) && !assignedNames.contains(name)
           ? targetProperties.getProperty(name)
           : value;
@@ -119,8 +114,6 @@ public final class SystemProperties {
       entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
     }
   }
-
-  private static final Set<String> READ_NAMES = ConcurrentHashMap.newKeySet();
 
   private SystemProperties() {}
 
@@ -184,14 +177,8 @@ public final class SystemProperties {
     };
   }
 
-  /** Returns whether a target of this JVM has asked for the property {@code name}. */
-  public static boolean wasRead(String name) {
-    return READ_NAMES.contains(name);
-  }
-
   @Replaces(System.class)
   public static @Nullable String getProperty(String name) {
-    READ_NAMES.add(name);
     // 0 disables Netty's count of direct memory, which all runs share and killed nodes never lower.
     if (name.endsWith("io.netty.maxDirectMemory")) {
       return "0";
