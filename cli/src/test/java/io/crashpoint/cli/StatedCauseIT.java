@@ -72,6 +72,10 @@ class StatedCauseIT {
   }
 
   private String replayScript(String mutant, String script) throws IOException {
+    return runReplay(mutant, script).output();
+  }
+
+  private Launcher.Result runReplay(String mutant, String script) throws IOException {
     Launcher launcher = new Launcher(directory);
     return launcher
         .runCommand(
@@ -79,18 +83,20 @@ class StatedCauseIT {
             launcher.writeFile("script.yaml", script),
             "--library",
             Launcher.buildMutant(mutant))
-        .assertStatus(1)
-        .output();
+        .assertStatus(1);
   }
 
   @Test
   void aLongRunNamesItsRuleBeforeItsCauseIsSought() throws IOException {
-    String output =
-        replayScript(
+    Launcher.Result result =
+        runReplay(
             "ack-before-log-sync",
-            "clock: {election_timeout: 100ms, heartbeat_interval: 10ms}\nsteps: [{wait: 1h}, {write: 3}, {crash: B}, {restart: B}]");
+            "clock: {election_timeout: 100ms, heartbeat_interval: 10ms}\ndisk: {latency: 5ms}\nsteps: [{wait: 1h}%s]"
+                .formatted(
+                    ", {write: 3}, {crash: {nodes: all, kind: power-loss, loss: all}}, {restart: all}"
+                        .repeat(8)));
 
-    assertThat(output).containsSubsequence("note: the run breaks ", "violation[");
+    assertThat(result.errors()).contains("note: the run breaks durable-entry-lost; replaying it to find the cause");
   }
 
   @Test
