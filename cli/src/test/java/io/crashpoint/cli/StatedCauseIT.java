@@ -96,7 +96,8 @@ class StatedCauseIT {
                     ", {write: 3}, {crash: {nodes: all, kind: power-loss, loss: all}}, {restart: all}"
                         .repeat(8)));
 
-    assertThat(result.errors()).contains("note: the run breaks durable-entry-lost; replaying it to find the cause");
+    assertThat(result.errors())
+        .contains("note: the run breaks durable-entry-lost; replaying it to find the cause");
   }
 
   @Test
