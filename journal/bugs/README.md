@@ -105,7 +105,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node reported its confirmation before it was durable](confirmed-before-durable.md) | fixed | `LostVoterTest.reportedConfirmationSurvivesCrash` |
 | [Queries that wait for the state machine have no limit](confirmed-queries-exhaust-heap.md) | fixed | `BacklogTest.leaderLimitsQueriesThatWaitForTheStateMachine` |
 | [A conflict during the last merge was dropped](conflict-during-last-merge.md) | fixed | `WorkerFailureTest.mergesConflictThatArrivesDuringLastMerge` |
-| [A scripted `settle_under_load` blamed a library for a conflicting setting](conflicting-load-setting-blames-library.md) | fixed | `LoadSettingsTest.stallWithoutTheLoadSettingsIsNoViolation` |
+| [A scripted `settle_under_load` blamed a library for a conflicting setting](conflicting-load-setting-blames-library.md) | fixed | `LoadSettingsIT.stallWithoutTheLoadSettingsIsNoViolation` |
 | [Reflection found no field in a class of derived constants](constant-class-vanishes-from-reflection.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm` |
 | [`check` gave up without trying the healthy coordinator](contact-timeout-skips-healthy-coordinator.md) | fixed | `CoordinatorTest.triesEveryCoordinatorBeforeGivingUp` |
 | [`explain` called a violation inevitable from the start](continuations-keep-the-draws-of-a-start.md) | fixed | `StartedStepsTest.reseedingChangesTheDrawsOfARecoveringAndOfARestartedNode` |
@@ -398,7 +398,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
-| [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsTest.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
+| [A stored stall under load read as fixed, although its run still stalled](load-stall-finding-reads-as-fixed.md) | fixed | `LoadSettingsIT.stallOfAFindingFileIsInconclusive`, `BaselineIT.stallWithoutTheLoadSettingsIsNoFix` |
 | [The throttle of the load turns a stalled transfer into a pass](load-throttle-hides-stall.md) | fixed | `ThrottledLoadIT`, `LoadThrottleTest.onlyRepeatedTransfersAtALowerRateMayHideAStall` |
 | [A local Ratis campaign keeps gigabytes of freed memory](local-campaign-keeps-freed-memory.md) | fixed | `DirectMemoryCollectorTest.trimsOnceTheFreedBytesAddUpToMinimumGrowth` |
 | [The log of a stall lost the lines about its cause](log-of-a-stall-loses-its-cause.md) | fixed | `LibraryLogTest.repeatedMessagesDoNotEvictTheCauseOfAStall` |

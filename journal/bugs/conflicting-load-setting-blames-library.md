@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: a code review
-- Test: `LoadSettingsTest.stallWithoutTheLoadSettingsIsNoViolation`
+- Test: `LoadSettingsIT.stallWithoutTheLoadSettingsIsNoViolation`
 
 ## Symptom
 

@@ -84,10 +84,17 @@ class BaselineIT {
                 .formatted(snapshotSize));
     launcher.writeFile("idle.yaml", IDLE + "saved_findings: [stall.yaml]");
 
-    launcher.runCommand("replay", "stall.yaml").assertStatus(3);
-    assertThat(launcher.runCommand("replay", "--bisect", "stall.yaml").assertStatus(125).output())
+    Path library = Launcher.buildMutant("legal/fixed-catch-up-deadline");
+    launcher.runCommand("replay", "stall.yaml", "--library", library).assertStatus(3);
+    assertThat(
+            launcher
+                .runCommand("replay", "--bisect", "stall.yaml", "--library", library)
+                .assertStatus(125)
+                .output())
         .contains("'catch_up_election_timeouts' at 10000");
-    launcher.runCommand("check", "idle.yaml", "--output", "out").assertStatus(3);
+    launcher
+        .runCommand("check", "idle.yaml", "--output", "out", "--library", library)
+        .assertStatus(3);
     assertThat(directory.resolve("out/summary.json"))
         .content()
         .contains("'catch_up_election_timeouts' at 10000");

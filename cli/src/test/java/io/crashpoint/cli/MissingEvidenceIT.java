@@ -40,7 +40,13 @@ class MissingEvidenceIT {
 
     assertThat(
             launcher
-                .runCommand("check", "idle.yaml", "--baseline", "first")
+                .runCommand(
+                    "check",
+                    "idle.yaml",
+                    "--baseline",
+                    "first",
+                    "--library",
+                    Launcher.buildMutant("legal/fixed-catch-up-deadline"))
                 .assertStatus(3)
                 .output())
         .contains("rerun of old");

@@ -75,7 +75,10 @@ class VoterChangeProgressIT {
         steps: [{elect: A}, {write: 20}, {snapshot: all}, {change_voters: {to: [A, B, C, D], optional: true}}]
         """;
 
-    assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(
+            ScriptRuns.runScript(script, Launcher.buildMutant("legal/fixed-catch-up-deadline"))
+                .verdict())
+        .isEqualTo(Verdict.PASS);
   }
 
   @Test
@@ -89,6 +92,9 @@ class VoterChangeProgressIT {
           {snapshot: A}, {wait: 1s}, {change_voters: {to: [A, B, C, D], optional: true}}]
         """;
 
-    assertThat(ScriptRuns.runScript(script).verdict()).isEqualTo(Verdict.PASS);
+    assertThat(
+            ScriptRuns.runScript(script, Launcher.buildMutant("legal/fixed-catch-up-deadline"))
+                .verdict())
+        .isEqualTo(Verdict.PASS);
   }
 }
