@@ -4,14 +4,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [A finding names an I/O error that is not its cause](finding-names-the-wrong-io-error.md) | open | `AttributorTest.errorOnAnotherFileOfTheSameRoleIsTestedWithOtherTimings` covers the part that is fixed |
-| [A finding had another trace on another JDK if a message held a float or `java.version`](jdk-version-changes-the-trace.md) | open | `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug` |
-| [The ledger's leader can read a damaged number or text before a page check stops it](leader-reads-damaged-number-or-text.md) | open | `DamagedStateTest.readReturnsDamagedTextAndNumberBecauseOfOpenBug` |
-| [Below claim level LOG, the loss of a durable but unacknowledged entry is answered "correct"](lost-durable-entry-is-answered-correct-below-log-level.md) | open | `ReadBackBelowLogTest.lossOfAnUnacknowledgedDurableEntryIsCorrectBecauseOfOpenBug` |
-| [A campaign with about 25,000 findings fails on a fleet](many-findings-exceed-merge-result.md) | open | `SpoolTest.failsMergeWithStateOfManyFindingsBecauseOfOpenBug` |
-| [A script of an earlier release replays as a pass, although its bug remains](script-replays-as-pass-after-upgrade.md) | open | `.ci/previous-release` expects the pass of five scripts as a failure, and requires that `check` finds each one's violation |
-| [A dependency's static initializer sees only the network interface `lo`](shared-initializer-sees-only-loopback-interface.md) | open | `SocketInterceptionTest.sharedInitializerSeesOnlyLoopbackInterfaceBecauseOfOpenBug` |
-| [A stack overflow skips the innermost `finally` blocks, and can leave a monitor held](stack-overflow-skips-handlers.md) | open | `RealJvmComparisonTest.stackOverflowSkipsFinallyBlocksBecauseOfOpenBug` |
+| [A finding had another trace on another JDK if a message held `java.version`](jdk-version-changes-the-trace.md) | open | `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug` |
+| [A fleet's late tasks have no deadline](late-fleet-tasks-miss-the-deadline.md) | open | `TaskDeadlineTest.lateTasksOfAFleetMissTheDeadlineBecauseOfOpenBug` |
+| [A finite loop that advances only in native memory is reported as endless](loop-in-native-memory-is-reported-as-endless.md) | open | `LongLoopTest.finiteLoopInCopiedMemoryIsHungBecauseOfOpenBug`; for the fixed part, `loopThatAdvancesInNativeMemoryIsInconclusive` |
+| [Below claim level LOG, the loss of a leader's own empty entry is answered "correct"](lost-empty-entry-is-answered-correct-below-log-level.md) | open | `ReadBackBelowLogTest.lossOfALeadersOwnEmptyEntryIsCorrectBecauseOfOpenBug` |
+| [A stall's signature can name an exception that is not its cause](stall-names-an-incidental-exception.md) | open | `NodeThreadsTest.stallNamesAnIncidentalExceptionBecauseOfOpenBug` |
 | [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
@@ -28,6 +25,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [`fleet audit` refused a log of 0.2.0 with a retried batch](audit-rejects-acknowledgement-log-of-0.2.0.md) | fixed | `AcknowledgementTest.readsRetriedBatchOfVersion1` |
 | [`fleet audit` missed a conflict after the verdict](audit-skips-late-conflict.md) | fixed | `CoordinatorTest.auditFindsLostAndDoubleCountedResults` |
+| [With `autosave=always` in a PostgreSQL URL, each start revoked all tokens](autosave-revokes-tokens.md) | fixed | `PostgresLedgerCheck.keepsTokensIfUrlEnablesSavepoints` |
 | [Restoring one node made the two running voters lost](backup-after-restore-point-makes-majority-lost.md) | fixed | None; the code is [deleted](../restore.md) |
 | [One node's copy from between two full restores replaced acknowledged writes](backup-between-two-restores-replaces-writes.md) | fixed | None; the code is [deleted](../restore.md) |
 | [`fleet backup` fails unless its first connection reaches the leader](backup-fails-behind-load-balancer.md) | fixed | `CoordinatorFaultIT.followerStreamsBackupAndDownloadsThatExceedItsHeap` |
@@ -61,7 +59,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign took the results of one with other inputs](campaign-key-omits-inputs.md) | fixed | `BaselineChainIT.theKeyCoversTheTimeLimitAndTheContentOfTheCanary` |
 | [A canary or included file in the output directory was moved](canary-and-include-in-output-are-moved.md) | fixed | `OutputReuseIT.keepsTheCanaryAndIncludedFiles` |
 | [A bug of the earlier build caught any canary](canary-caught-by-earlier-build.md) | fixed | `CanaryIT.ignoresMutedFindingsAndTheBugsOfAnEarlierBuild` |
-| [In a gate, an old bug caught any canary](canary-caught-by-old-bug-in-gate.md) | fixed | `GateIT.aBugOfTheOldBuildCatchesNoCanary` |
+| [In a gate, an old bug caught any canary](canary-caught-by-old-bug-in-gate.md) | fixed | `GateIT.aBugOfTheOldBuildCatchesNoCanary`, `GateIT.aRareBugOfTheOldBuildCatchesNoCanary` |
 | [A night's canary search does not give up its thread](canary-task-ignores-priority.md) | fixed | `CampaignTasksIT.aCanaryIsSearchedInSeveralTasks` |
 | [A cancelled triage task costs its worker the warm executor](cancelled-triage-task-kills-executor.md) | fixed | `FleetTest.keepsExecutorOfCancelledTaskThatEndsOnceAbandoned`, `TaskDeadlineTest.abandonedTaskEndsItsReplaysButLeavesNoRunBehind` |
 | [A snapshot captured during a recovery and saved after it was a violation](capture-during-recovery-false-alarm.md) | fixed | `SnapshotContentTest.acceptsACaptureOfTheSameIncarnationsRecovery` |
@@ -83,7 +81,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [No client gets a result if a library acknowledges before it applies](clients-get-no-result-if-commit-precedes-apply.md) | fixed | `ClientResultIT.deliversResultsOfCommandsThatAreAcknowledgedBeforeTheirApply` |
 | [Clock reads in `forEach` or `removeIf` become a stall](clock-reads-in-for-each-become-stall.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealThreads` |
 | [`System.nanoTime` did not advance across a sync](clock-stands-still-in-sync.md) | fixed | `ExecutorTasksTest.clockAdvancesAcrossSync` |
-| [One coordinator's wrong clock deletes every downloaded campaign](clock-step-deletes-campaigns.md) | fixed | `LedgerTest.deletesNothingAfterStepOfWallClock` |
+| [One coordinator's wrong clock deletes every downloaded campaign](clock-step-deletes-campaigns.md) | fixed | `LedgerTest.deletesNothingAfterStepOfWallClock`, `CampaignStatusTest.retainedTimeIgnoresStepsOfWallClock` |
 | [A closed directory stream still returned its entries](closed-directory-stream-lists.md) | fixed | `DirectoryStreamTest.iteratesLazilyAsOnTheRealFileSystem` |
 | [The settings in `cluster.json` have no defaults](cluster-settings-have-no-defaults.md) | fixed | `ClusterDirectoryTest.appliesDefaultsOfOmittedSettings`, `namesCauseOfInvalidFile` |
 | [The code source had no parent directory](code-source-has-no-parent.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealPlatform` |
@@ -95,6 +93,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A comparator over an enum's registry reads an empty copy](comparator-reads-empty-enum-registry.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `compareByRegistry` and `sortSetByRegistry` |
 | [`group-returned` is attributed to an unrelated action](completed-deletion-is-blamed-on-the-next-action.md) | fixed | `SeveralGroupsIT.deletionThatIsNotStoredIsNotAttributedToTheNextActionOfAnotherGroup` |
 | [A compressed request evades the limit of 64 MiB](compressed-request-exhausts-coordinator-heap.md) | fixed | `LargeRequestTest.refusesRequestThatExpandsWithoutBound` |
+| [A finding read as fixed without a `-D` option whose name the library computes](computed-property-name-reads-as-fixed.md) | fixed | `MissingEvidenceIT.aPassWithoutAPropertyWithAComputedNameIsNoFix` |
 | [Concatenating the files of a trace discarded its steps](concatenated-files-ignore-steps.md) | fixed | `TraceReadingTest.ordersConcatenatedFilesByStep` |
 | [Two threads that close one channel block the run](concurrent-channel-close-blocks-run.md) | fixed | `RealJvmComparisonTest.awaitsConcurrentCloseOfChannel`; `returnsResultOfRareCall`, with `closeStreamWithChannel` |
 | [Concurrent writes to a `DSYNC` channel overwrote each other](concurrent-dsync-writes-overlap.md) | fixed | `WriteCallsTest.concurrentSynchronousWritesDoNotOverlap` |
@@ -115,11 +114,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The charges for copies made a large initializer exceed 64 KiB](copy-charges-make-method-too-large.md) | fixed | `WorkloadIT.passesWorkloadWithLargeArrayLiteral` |
 | [A node is blamed for refusing a copy of an earlier cluster's disk](copy-of-a-foreign-disk-must-restart.md) | fixed | `BackupRestoreIT.copyOfAnEarlierClustersDiskMayBeRefusedAgain` |
+| [A copy of a running node exited instead of catching up](copy-of-running-node-does-not-start.md) | fixed | `DamagedExportTest.copyWithoutCompactedSegmentCatchesUp`, `copyWithHardStateOfAnotherTimeCatchesUp` |
 | [A copy of a partly rewound member blocked the election](copy-voids-rewind-marker.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A copy whose log was read first kept the store from starting](copy-with-early-log-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The corpus could take every run](corpus-takes-every-run.md) | fixed | `RequiredRunsTest.corpusAlternatesWithFreshRunsUnderATimeLimit` |
 | [A sweep blamed a refusal to start on a damaged disk that a step replaced](corrupt-second-crash-blames-good-library.md) | fixed | `ReplacedDiskSweepIT.refusalOfADamagedDiskIsExempt` |
 | [A very costly run is reported unshrunk](costly-run-is-not-shrunk.md) | fixed | `RegressionScriptsIT` |
+| [A worker charged a task's CPU time to whichever task finished next](cpu-time-charged-to-other-campaign.md) | fixed | `CpuAccountsTest` |
 | [A crash window was reported as the missing sync of an unrelated file](crash-window-blamed-on-unrelated-sync.md) | fixed | `CauseIT.aCrashWindowIsNotBlamedOnAnUnrelatedWrite` |
 | [A cut line in a file of several nodes was refused](cut-line-in-shared-file-refused.md) | fixed | `TraceReadingTest.skipsACutLineBeforeRecordsOfOtherNodes` |
 | [Two cut lines at the end of a trace file were refused](cut-lines-at-end-of-file-refused.md) | fixed | `TraceDirectoryTest.skipsSeveralCutLinesAtTheEndOfAFile`, `TraceDirectoryTest.skipsBinaryLinesThatAreCutAtAnyByteAndPaddedWithZeros` |
@@ -138,6 +139,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`DeclaredStore` lost flushed calls after a failed sync](declared-store-drops-flushed-calls.md) | fixed | `DeclaredStoreTest.keepsACallThatIsFlushedAfterAFailure` |
 | [With a long log retention, a leader that refuses every large command passed](default-retention-hides-refused-size.md) | fixed | `MissedBugsIT.reportsRefusedSizeWithLongRetention` |
 | [Rewriting changed the default `serialVersionUID`](default-serial-version-hides-upgrade-bug.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [The bound on a wait's writes blames a library that defers many requests](deferred-requests-get-too-few-writes.md) | fixed | `LivenessCheckTest.writesOfAWaitContinueWhileTheyCompleteRequests` |
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
 | [`File.deleteOnExit` keeps each ended incarnation in memory](delete-on-exit-retains-ended-incarnations.md) | fixed | `EndedIncarnationTest.deleteOnExitDoesNotKeepAnEndedIncarnationReachable` |
@@ -147,7 +149,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The newest backup was discarded if it was deposed before its first commit](deposed-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [Under a resource limit, a finding blamed the recovery's last failed call](descriptor-limit-blames-last-failed-call.md) | fixed | `AttributorTest.ofTheErrorsOfALimitTheCausalOneIsNamed` |
 | [An interrupted backup may destroy the saved one, if the restore merely returns](destroyed-backup-passes-if-restore-returns.md) | fixed | `RestoredClusterIT.reportsDeletedBackupAlthoughTheRestoreReturns`, `reportsEmptiedBackupAlthoughTheRestoreReturns` |
-| [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | none; `benchmarks/detection` shows it |
+| [The detection benchmark crashed on every mutant](detection-benchmark-reads-moved-sources.md) | fixed | `.ci/benchmark-sources` |
 | [Two different outcomes of a rerun counted as duplicates](differing-rerun-counts-as-duplicate.md) | fixed | `TaskDigestTest` |
 | [Targets could not load the caching MD5](digest-package-hidden-from-targets.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` with `computeMd5` |
 | [Full-size Ratis exceeded a worker's memory](direct-buffers-exceed-worker-memory.md) | fixed | `FleetTest.failsOnlyTaskWhoseMemoryOutsideHeapExceedsLimit`, `DirectMemoryCollectorTest` |
@@ -192,14 +194,18 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An exception's factory method names the finding](exception-factory-names-the-finding.md) | fixed | `NodeThreadsTest.stallNamesALockOrAnExceptionThatStillHasAnEffect` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | [Without sockets, an exception's stack has the checker's frames](exception-stack-shows-the-checker.md) | fixed | `ThreadStackTest` |
+| [An exception's stack has the frames of the checker's class loaders](exception-stack-shows-the-class-loaders.md) | fixed | `ThreadStackTest`, with `loadMissingClass` |
 | [An exception's stack has the frames of the simulated disk](exception-stack-shows-the-disk.md) | fixed | `ThreadStackTest`, with `readMissingFile` and `hashKey` |
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [Executors on Ratis exceeded a worker's 4 GiB, and a few runs became errors](executors-exceed-four-gib.md) | fixed | `MappedFileTest.readOnlyMappingsHoldNoMemoryWithoutTheirBuffers`, `RelocationTest.relocatedClassesLinkAndHaveNoFinalizer`, `MemoryBudgetTest.fullHeapLeavesRoomForBuffersAndAReplayJvm`, `FleetTest.executorNearItsLimitReturnsItsDeadHeap` |
 | [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
+| [A client that restarted after the last day of a mute submitted a second campaign](expired-mute-submits-second-campaign.md) | fixed | `CampaignTasksIT.anExpiredMuteChangesTheKeyOfTheResumeLogButNotOfTheSubmission` |
 | [An explanation had an unusable target, the wrong state, and unlabelled stacks](explanation-misstates-target-threads-and-state.md) | fixed | `StatedCauseIT.anExplanationOnASavedBuildKeepsTheTargetAndShowsTheRecoveredState` |
 | [An export of a restored cluster that has never recovered is a `wrong-restore`](export-before-first-recovery-false-alarm.md) | fixed | `BackupRestoreIT.exportOfAClusterThatHasNeverRecoveredHoldsItsBackup` |
+| [A log with a flipped bit could not be exported at all](export-cannot-accept-flipped-record.md) | fixed | `DamagedExportTest.everyFlippedByteIsReportedAndLeavesExportablePrefix`, `gapBehindSnapshotLosesNothing` |
+| [An export took a log without `acknowledged-index` for complete](export-ignores-missing-acknowledged-index.md) | fixed | `DamagedExportTest.damagedAcknowledgedIndexDoesNotHideTruncation` |
 | [`cluster export` calls two directories of one 0.4.0 cluster different clusters](export-refuses-partly-upgraded-cluster.md) | fixed | `BackupTest.exportAssumesClusterOfDirectoryWithoutId` |
 | [An export that creates files in a node's directory passes](export-that-creates-files-passes.md) | fixed | `RestoredClusterIT.reportsExportThatCreatesAFile` |
 | [`--disk-output` did not say that a native store has no files](exported-disk-lacks-native-log.md) | fixed | `ReplayOutputIT.exportSaysThatNativeStoreHasNoFiles` |
@@ -208,8 +214,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--fail-fast` ended before the reruns](fail-fast-skips-reruns.md) | fixed | `BaselineChainIT.failFastWaitsForTheReruns` |
 | [A failed `assert` passes, even with `-ea`](failed-assertion-passes.md) | fixed | `AssertionIT`, `ConfigReaderTest.onlyEarlierFindingRunsWithoutAssertions` |
 | [A failed `check --attach` let retention delete a campaign](failed-attach-deletes-migrated-campaign.md) | fixed | `LedgerTest.keepsReportedCampaignThatHasNothingToDownload` |
+| [Runs of a correct server outlast their deadline, because each failed attempt prolongs the next](failed-attempt-prolongs-later-ones.md) | fixed | `ClientLevelTest.onlyLaterAttemptsInABareMajorityAllowForADiskBacklog` |
 | [A campaign that failed early left the earlier `pass`](failed-campaign-keeps-old-pass.md) | fixed | `FailureStatusIT.anErrorInTheRunsForChangedCodeIsReported` |
 | [A `DSYNC` write that threw had consumed its buffer](failed-dsync-write-moves-buffer.md) | fixed | `SynchronousWriteTest.failedSyncMovesNeitherBufferNorPosition` |
+| [A failed part of a gate's rerun drops the findings of the other parts](failed-rerun-part-drops-findings.md) | fixed | `RerunStateTest.keepsResultOfOnePartIfAnotherHasNone` |
 | [`postgres.damaged` left no space for the clone](failed-rewind-fills-disk.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A library that publishes a snapshot after its source failed passes](failed-snapshot-source-passes.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant`, `failsTheStateMachineAtEachCall` |
 | [A failed start replaced a baseline in `previous/`](failed-start-replaces-baseline-in-previous.md) | fixed | `OutputReuseIT.aFailureMovesNothingThatTheCommandWouldKeep` |
@@ -223,6 +231,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A voter that served stale data, or no client, passed](final-reads-reach-one-node.md) | fixed | `ClientLevelTest.finalReadsReachEveryVoter`, `ClientLevelTest.voterMayRefuseClientsUnlessTheTargetPromisesOtherwise` |
 | [A refused write of a new key could take effect unnoticed](final-reads-skip-failed-writes.md) | fixed | `ClientLevelTest.finalReadsFindARefusedWriteOfANewKey` |
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
+| [A finding names an I/O error that is not its cause](finding-names-the-wrong-io-error.md) | fixed | `ErrorTrialsTest.errorThatNoTrialHasTestedIsNotNamed`, `ErrorTrialsTest.fifthOfSixErrorsIsNamed` |
 | [A finding of several groups keeps a skipped step, and its file is then refused](finding-of-several-groups-cannot-be-read.md) | fixed | `SeveralGroupsTest.skipsGeneratedStepThatSeveralGroupsExclude` |
 | [A finding whose runs lose entries could be ranked as unavailability](finding-with-data-loss-is-ranked-unavailability.md) | fixed | `FindingGroupTest.aGroupHasTheWorstSeverityOfItsRuns` |
 | [A finding that needs a `-D` option read as fixed without it](finding-without-its-properties-reads-as-fixed.md) | fixed | `MissingEvidenceIT.aPassWithoutAPropertyThatTheTargetMayReadIsNoFix` |
@@ -328,6 +337,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A newer PostgreSQL client package made every member discard its data](intact-store-moved-aside-as-damaged.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [An interrupt did not end a virtual thread's socket call](interrupt-does-not-end-virtual-thread-socket-read.md) | fixed | `SocketInterceptionTest.interruptOfVirtualThreadClosesItsSocket` |
+| [Each interrupted `fleet backup` left a partial copy](interrupted-backup-leaves-draft.md) | fixed | `AtomicFilesTest` |
 | [A clone that was interrupted after its control file blocked the election](interrupted-clone-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
 | [A kill during the store's first start left it unusable](interrupted-first-start-never-recovers.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -338,6 +348,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A power loss during a rewind stopped the store](interrupted-rewind-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A rewind destroyed the second copy of acknowledged commits](interrupted-rewind-destroys-second-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupted voter change leaves a learner](interrupted-voter-change-leaves-learner.md) | fixed | `InterruptedVoterChangeIT`, `LearnerRemoverTest` |
+| [A finding read as fixed without a `-D` option that the library finds by iterating](iterated-property-reads-as-fixed.md) | fixed | `MissingEvidenceIT.aPassWithoutAnIteratedPropertyIsNoFix`, `MissingEvidenceIT.aPropertyThatALoopOnlyCopiesPreventsNoFix` |
 | [Only the first line of `JAVA_OPTS` reached the JVM](java-opts-after-first-line-dropped.md) | fixed | `FailureStatusIT.everyLineOfJavaOptsReachesTheJvm` |
 | [`javac` failed with the library's jar on the class path](javac-fails-against-raft-jar.md) | fixed | `ClassPathTest.javacFindsNoSourcesOfTheLibrary` |
 | [A run opened real TCP connections through the JDK](jdk-opens-real-connections.md) | fixed | `JdkLeakTest.reportsEscape` |
@@ -352,7 +363,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [JUnit ignored `environment.properties` in a directory of resources](junit-ignores-environment-file-in-resource-directory.md) | fixed | `ClassPathBundleTest.treatsWorkloadsResourcesAndVariedAdaptersLikeTheAdapter` |
 | [JUnit could not confirm a finding with a directory of modules](junit-module-path-directory.md) | fixed | `ClassPathsTest.expandsADirectoryOfModules` |
 | [Under JUnit, a threaded library hung in a run without faults](junit-reports-false-hang-on-ratis.md) | fixed | `CheckedInputsIT.theCheckersOwnJarsAmongTheDependenciesChangeNoRun` |
-| [The manual's JUnit test was inconclusive on its own adapter](junit-snippet-is-inconclusive.md) | fixed | none reads the manual; `ReplicaCrashTest.survivesCrashes` makes the call that it now shows |
+| [The manual's JUnit test was inconclusive on its own adapter](junit-snippet-is-inconclusive.md) | fixed | `ShippedFilesTest.junitSnippetOfTheManualIsPartOfTheExampleTest`, `ReplicaCrashTest.survivesCrashes` |
 | [The default charset was the host's](junit-uses-the-hosts-charset.md) | fixed | `HostIndependenceTest.defaultCharsetIsUtf8WhileTargetIsLoaded` |
 | [A JVM that could not start exited as a violation](jvm-start-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [A worker with `-verbose:gc` hung](jvm-stdout-hangs-worker.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput` |
@@ -374,9 +385,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Damage to the last acknowledged batch passed for a torn write](last-synced-batch-cut-silently.md) | fixed | `LastBatchRecoveryTest.stopsOnDamageAtEachByteOfAcknowledgedBatches` |
 | [A stop on a background error of RocksDB was blamed on the library](late-background-error-blamed.md) | fixed | `ExemptionTest.errorThatIsCaughtAgainExemptsAStopInOtherWords` |
 | [SOFAJRaft's first finding and S8 take longer than in release 0.4.0](late-error-sites-are-tried-last.md) | fixed | `ErrorChooserTest.lateSitesOfALongRecoveryDoNotWaitForTheOthers` |
+| [A failure more than 5 s after a slowed loop was blamed](late-failure-after-slowed-loop-is-blamed.md) | fixed | `SlowLoopCheckTest.lateFailureThatASlowedLoopCausesIsInconclusive` |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
 | [A guided run missed its addressed fault](later-step-changes-earlier-trace.md) | fixed | `GuidedRunTest`, `ArchitectureIT.simulatorDoesNotReadLaterSteps` |
+| [The ledger's leader can read a damaged number or text before a page check stops it](leader-reads-damaged-number-or-text.md) | fixed | `DamagedStateTest.transactionOnDamagedTextOrNumberFails`, `readOfDamagedWriteAheadLogFails`, `exceptionOfWorkIsReplacedOnlyIfItReadDamage`, `installFindsDamageOfReceivedFile` |
 | [A follower that stored its leader in place of its vote got `double-vote`](leader-stored-in-place-of-vote.md) | fixed | `ModelSearchTest.keepsThePromisesWhenALeaderReplacesAVote`, `LegalBehaviourTest` |
 | [A leader whose disk blocks keeps leading, so no backup can be taken](leader-with-blocked-disk-keeps-leading.md) | fixed | `StalledLeaderTest.successorServesBackupThatBlockedLeaderCannot` |
 | [A leader with a degraded link keeps leading, and no write succeeds](leader-with-degraded-link-keeps-leading.md) | fixed | `PeerReceiverTest.repeatsHeartbeatOnceForEachHalfMebibyteOfLongFrame` |
@@ -386,10 +399,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A trusted learner makes its restarted only voter lost](learner-leader-makes-only-voter-lost.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A backup of the ledger can lack a file, and its restore is never ready](ledger-backup-lacks-damaged-file.md) | fixed | `ReplicatedDatabaseTest.backupHoldsFileThatIsFoundDamagedMeanwhile`, `damagedFileIsKeptUntilAnIntactCopyReplacesIt`, `LostFilesTest` |
 | [A restore from replicas with a long log fails after 10 s](ledger-restore-times-out-on-long-log.md) | fixed | `LedgerBackupsTest.restoresLogWhoseReplayOutlastsRequestTimeout` |
-| [A legal variant sent a replaced entry](legal-variant-reads-replaced-segment.md) | fixed | none of its own; `mutants/verify` runs a campaign on each legal variant. The violating runs pass on the fixed variant |
+| [A legal variant sent a replaced entry](legal-variant-reads-replaced-segment.md) | fixed | `LegalVariantIT.logWithAGapSendsNoReplacedEntry` |
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
 | [A run that lists the system properties depended on the JVM](listed-properties-depend-on-the-jvm.md) | fixed | `RunIndependenceTest.listedPropertiesDoNotDependOnTheJvm` |
+| [A listing of the system properties hid the races that followed it](listing-of-properties-hides-races.md) | fixed | `RunIndependenceTest.preemptionResumesAfterAListingOfProperties` |
 | [A node that was restored with its trace from a live backup repeated an incarnation](live-backup-repeats-incarnation.md) | fixed | `TraceFileTest.advancesIncarnationAfterLiveBackup`, `ClockIncarnationTest.acceptsARolledBackDisk` |
 | [A file copy of a running 0.3.0 store was trusted](live-copy-of-earlier-store-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -408,10 +422,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finite loop took seconds of virtual time](long-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime` |
 | [Some finite loops count as busy waits](loop-in-callee-becomes-stall.md) | fixed | `LongLoopTest.loopThatEndsPasses`, `scriptedStepOutlastsALoopThatEnds` |
 | [A loop in the JDK or in a dependency ends the whole search](loop-outside-library-ends-search.md) | fixed | `SearchTaskRunnerTest.aBlockedRunIsAnErrorWithItsSeedAndStackAndCostsNoOtherRun`, `endsSearchAtFourthBlockedRun` |
+| [A loop that advances in the library's shared state was reported as endless](loop-over-shared-library-state-is-reported-as-endless.md) | fixed | `LongLoopTest.loopThatAdvancesInASharedObjectIsInconclusive`, `loopThatAdvancesInASharedFieldOfTheLibraryIsInconclusive` |
+| [A loop that advances in a dependency's static object was reported as endless](loop-over-shared-object-is-reported-as-endless.md) | fixed | `LongLoopTest.loopThatAdvancesInASharedObjectIsInconclusive`, `loopThatOnlyReadsASharedObjectIsHung` |
 | [A deleted key could return unnoticed](lost-delete-hidden-by-next-write.md) | fixed | `ClientLevelTest.deletesKeysThatNoLaterWriteReplaces` |
+| [Below claim level LOG, the loss of a durable but unacknowledged entry is answered "correct"](lost-durable-entry-is-answered-correct-below-log-level.md) | fixed | `ReadBackBelowLogTest.lossOfAnUnacknowledgedDurableEntryIsUnknown`, `ClaimLevelAgreementIT` |
 | [A report listed effects as lost that a mask had kept](lost-effects-ignore-masks.md) | fixed | `FindingEvidenceIT.theLostEffectsOmitWhatAMaskKeeps` |
 | [A power loss undid `setLength` but kept a later rename, which ext4 cannot do](lost-set-length-is-blamed-on-ext4.md) | fixed | `DiskModelTest.extensionIsAJournalEntry` |
 | [A recovery could lose an entry whose acknowledgement lay in a lost tail](lost-tail-hides-promise-from-later-recovery.md) | fixed | `CausalPromiseTest` |
+| [A loss that only a peer's trace shows passed on a disk of unknown origin](lost-tail-passes-on-disk-of-unknown-origin.md) | fixed | `UnorderedValidatorTest.usesTheLeadersRecordOfAnAcknowledgementInALostTail`, `RestoreIT.volumeSnapshotCausesNoFalseAlarm` |
 | [Promises in a lost tail went unchecked after a node's first lost disk](lost-tail-unchecked-after-lost-disk.md) | fixed | `CausalPromiseTest.rejectsALostEntryOfALaterDisk`, `CausalPromiseTest.rejectsALostVoteOfALaterDisk` |
 | [No disk model left the zeros of an interrupted truncation](lost-truncation-never-zeroes-its-block.md) | fixed | `DiskModelTest.lostTruncationMayLeaveTheZerosOfItsBlock`, `RecordedStatesTest.linuxModelLeavesTheRecordedState` |
 | [Below `log`, two kinds of second vote after a lost disk passed](lost-vote-released-early-below-log.md) | fixed | `LostDiskVoteTest.judgesTheLeadersOwnVoteWithoutALog`, `LostDiskVoteTest.keepsALostVoteAfterAnAcknowledgementOfAnOldEntry` |
@@ -422,6 +440,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Below claim level LOG, a majority that needs a new voter is not checked](majority-with-new-voter-is-unchecked-below-log-level.md) | fixed | `MajorityAfterChangeIT` |
 | [A jar's `Class-Path` was followed by `replay` but not by `check`](manifest-class-path-differs-between-check-and-replay.md) | fixed | `TargetBundleTest.ignoresTheClassPathOfAManifest` |
 | [A night with about 670 findings had no verdict and no finding files](many-findings-cost-the-verdict.md) | fixed | `CampaignTasksIT.noMergeTransfersTheFilesOfAFinding` |
+| [A campaign with about 20,000 findings fails on a fleet](many-findings-exceed-merge-result.md) | fixed | `FleetTest.mergesStateBeyondSizeOfOneCompletion`, `LargeMergeTest` |
 | [Requests with many short headers exhausted the heap](many-short-headers-exhaust-heap.md) | fixed | `HttpConnectionTest.limitsHeaderCount` |
 | [A busy wait on a map takes minutes, and so does a real hang](map-busy-wait-takes-minutes.md) | fixed | `LongLoopTest.loopThatEndsPasses` (`awaitMapValue`, `carryValueWhileWaiting`) |
 | [Storing the same bytes into a mapping after a failed `force` was no write](mapped-rewrite-after-failed-force-is-lost.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
@@ -456,6 +475,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A node directory of another cluster replaces acknowledged writes](node-directory-of-another-cluster-joins.md) | fixed | `RestoreIT.backupOfSeveralChunksCreatesAnotherCluster` |
 | [A node had an address but no network interface](node-has-no-network-interface.md) | fixed | `SocketInterceptionTest.hostKeepsItsNameAndInterfaceAtANewAddress`, `NameLookupTest.hostHasOnlyTheSimulatedLoopbackInterface` |
 | [Node names in paths turned one finding into five](node-names-multiply-findings.md) | fixed | `AttributorTest.signatureOmitsTheNodeNameInAPath`, `SignaturesTest`, `TargetVerifierIT.rejectsFileRolesThatDifferBetweenNodes` |
+| [A finding had another trace on another JDK if a message held a float](number-digits-depend-on-the-jdk.md) | fixed | `JdkLeakTest.numberHasTheSameDigitsOnEveryJdk` |
 | [A client of 0.3.0 got a decoder error from an upgraded coordinator](old-client-gets-decoder-error.md) | fixed | `CoordinatorTest.sendsNoStatusToOtherBuild` |
 | [A gap weakened several rules until the next restart](old-gaps-weaken-rules.md) | fixed | `RuleInvarianceTest.keepsTheVerdictWithADistantGap` |
 | [Nodes share the static fields of an interface compiled before Java 8](old-interface-fields-are-shared.md) | fixed | `OldInterfaceTest` |
@@ -474,6 +494,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An only voter with a log quota got `no-progress`](only-voter-log-quota-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [The checker rolled back the only voter](only-voter-loses-disk-after-settle-under-load.md) | fixed | `DiskLossIT.onlyVoterKeepsItsDiskWhicheverStepRemovedTheOthers` |
 | [A probe passed an only voter that had lost acknowledged entries](only-voter-probe-hides-lost-entries.md) | fixed | `OnlyVoterProbeIT.lossOfEntriesAcknowledgedToARemovedLeaderIsAViolation` |
+| [A probe passes an only voter whose acknowledgement a later term has released](only-voter-probe-ignores-released-acknowledgement.md) | fixed | `ReadBackBelowLogTest.laterHistoryBindsAnOnlyVoterIfAnEarlierLeaderCanCountItsAcknowledgement` |
 | [A campaign on SOFAJRaft stays incomplete after a probe of an only voter](only-voter-probe-is-deferred.md) | fixed | `OnlyVoterProbeIT.entryThatARecoveryAppendsIsNotComparedWithLaterHistory` |
 | [The checker's own writes filled a log quota, which got `no-progress`](only-voter-quota-with-large-values-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [An only voter that refuses every large command passes](only-voter-refuses-large-command-passes.md) | fixed | `MissedBugsIT.judgesOnlyVoterThatRefusesLargeCommand` |
@@ -482,6 +503,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An error in an edited scenario discarded a finding that replays](out-of-memory-in-ranking-drops-finding.md) | fixed | `ShrinkerTest.anErrorInAnEditedRunDoesNotCostTheFinding` |
 | [`check` deleted files that it had not written](output-deletes-foreign-files.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A coordinator dropped the notice that a run is overdue](overdue-notice-dropped.md) | fixed | `ExchangeDeliveryTest.reportsOverdueRetryToWorkerThatWaitsForAnotherTask` |
+| [A backup could publish another backup's partial file](overlapping-backups-publish-partial-file.md) | fixed | `BackupTest.backupNeverPublishesFileOfOverlappingCall` |
 | [A library's overrides of redirected methods never ran](overrides-are-skipped.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [A configuration or trace within the size limits exhausted the heap](oversized-inputs-exhaust-the-heap.md) | fixed | `YamlAliasTest.refusesStepsThatManyProfilesInherit` |
 | [The harness repaired a durable state from the node's own snapshot](own-snapshot-repairs-durable-state.md) | fixed | `DurableWorkloadIT.reportsStoreThatIsNotFlushed` |
@@ -512,6 +534,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [After a power loss during a log truncation on ext4, a Raft node can never restart](power-loss-in-log-truncation-stops-raft-node.md) | fixed | `LogTruncationTest` |
 | [Whole copies of stopped store members were discarded as damaged](preallocated-segment-discards-intact-copies.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A preempted pool worker was reported as a deadlock](preempted-pool-worker-called-deadlock.md) | fixed | `SchedulingTest.workerPreemptedInItsQueueIsNoDeadlock` |
+| [A preempted busy wait made a failure inconclusive](preempted-wait-makes-failure-inconclusive.md) | fixed | `SlowLoopCheckTest.failureBesideAPreemptedWaitIsAViolation` |
 | [Preemption reopened a finished task, which stopped the fleet](preemption-reopens-finished-task.md) | fixed | `LeaseAllocatorTest.preemptsNoTaskThatSameCycleFinishes` |
 | [The commands of `previous/report.html` failed](previous-report-does-not-replay.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
 | [The primary's whole log counts towards the size of a clone](primary-log-counts-as-clone-size.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -531,6 +554,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The Ratis adapter never sent a command above 32 KiB](ratis-commands-stop-at-32-kib.md) | fixed | `RatisIT.replicatesAndRecoversTheLargestCommand` |
 | [The Ratis example threw at a second `pause`](ratis-example-pauses-twice.md) | fixed | `RatisStateMachineTest.toleratesSecondPause`, in `examples/ratis-adapter` |
 | [A failed first read gave another trace on another JDK](read-fault-depends-on-jdk.md) | fixed | `ReplayOutputIT.traceOmitsLengthOfFailedRead` |
+| [A recovery is reused although it read another size of a file that it deleted](read-set-omits-attributes-of-deleted-file.md) | fixed | `ReadSetTest.includesASizeThatIsReadAfterTheDeletionOfItsFile` |
 | [An echo of an earlier disk made a confirmed node lost](readded-voters-stop-group.md) | fixed | `LostVoterTest.echoOfEarlierDiskDoesNotMakeConfirmedNodeLost` |
 | [The checker's process id reached the library](real-process-id-leaks.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants`, `HostIndependenceTest.reportsEscape` |
 | [With 32 groups, chunks of 16 MiB exhaust the heap without a warning](real-size-snapshots-of-32-groups-exhaust-heap.md) | fixed | `GroupHeapTest` |
@@ -548,7 +572,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Refused input left the earlier `pass` in place](refused-input-keeps-old-pass.md) | fixed | `OutputReuseIT.refusedInputArchivesTheReport` |
 | [A leader that refuses every large command passes](refused-large-command-passes.md) | fixed | `MissedBugsIT.reportsLeaderThatRefusesEveryLargeCommand` |
 | [A sweep passed if an excused failure preceded the replacement of the disk](refused-start-before-replaced-disk-passes.md) | fixed | `ReplacedDiskSweepIT.exemptStartFailureDoesNotJudgeTheDisk` |
+| [A refused voter change removed a learner](refused-voter-change-removes-learner.md) | fixed | `InterruptedVoterChangeIT` |
+| [A rejected configuration makes the probes of its run violate](rejected-configuration-condemns-probes.md) | fixed | `ReadBackBelowLogTest.rejectedConfigurationDoesNotCondemnTheSavedCommandAtItsIndex` |
 | [The message of a `RejectedExecutionException` differed between equal runs](rejected-task-message-breaks-replay.md) | fixed | `JdkLeakTest.textOfALambdaHasNoAddressOrIdentityHashCode` |
+| [The manual said that releases 0.5.0 and 0.6.0 refuse each other](release-0-5-talks-to-this-release.md) | fixed | none; only the manual changed |
 | [The release's systemd units do not start, and its adapters have no sources](release-lacks-what-the-manual-cites.md) | fixed | `.ci/release` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
@@ -566,6 +593,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
 | [A finding passed on its own build in every command but a plain `replay`](replay-file-with-config-passes.md) | fixed | `ReplayIT.findingThatDoesNotRecurOnItsOwnBuildIsNoPass`, `CrashpointTest` |
+| [A restart held the result of every replayed command](replay-holds-every-result-in-memory.md) | fixed | `ReplayMemoryTest` |
 | [`replay --json` named another finding](replay-json-names-another-finding.md) | fixed | `FindingEvidenceIT.theJsonOfARunWithTwoCausesNamesThatOfTheFile` |
 | [With `--add-exports`, every finding was lost as "did not replay"](replay-jvm-lacks-add-exports.md) | fixed | `ReplayJvmOptionsIT` |
 | [A system property reached the search, but not the child JVM](replay-jvm-lacks-system-properties.md) | fixed | `CheckedInputsIT.aSystemPropertyReachesTheChildJvmAndThePrintedCommands`, `BaselineChainIT.aWorkerWithoutTheSystemPropertiesOfTheCampaignMakesNoRun` |
@@ -585,6 +613,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A store member did not restart to clone](restart-to-clone-hangs.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A plain start of a learner during a full restore discards its newer backup](restarted-learner-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A plain start before a restored cluster's first commit discarded the newest backup](restarted-newest-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A restore dropped a finding history without a warning](restore-drops-history-silently.md) | fixed | `LostFilesTest.restoreNamesSeriesWhoseHistoryLacksFile` |
 | [`fleet init --from` fails on one file that cannot be opened, although other directories have it](restore-fails-on-one-unopenable-file.md) | fixed | `LedgerBackupsTest.restoreTakesUnopenableFileFromAnotherSource` |
 | [A majority that is restored from backups of two histories never serves](restore-from-two-branches-never-serves.md) | fixed | `BackupTest.earlierClusterHasNoEffectOnTheRestoredOne` |
 | [A restore onto new hosts keeps a certificate that does not name them](restore-keeps-certificate-without-new-hosts.md) | fixed | `FleetInitIT` |
@@ -592,7 +621,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [No coordinator started after the restore of a dump of 0.2.0](restore-of-earlier-dump-blocks-coordinator.md) | fixed | `PostgresLedgerCheck` |
 | [A missing sync in a restore was said to need no power loss](restore-power-loss-reported-as-process-kill.md) | fixed | `StatedCauseIT.aMissingSyncInARestoreNeedsAPowerLoss` |
 | [After the manual's deployment, a restore silently replaces the tokens and the certificate](restore-replaces-tokens-after-documented-move.md) | fixed | `ManualProceduresIT.deploysBacksUpAndRestoresReplicatedFleet` |
-| [A restore revives a revoked token](restore-revives-revoked-token.md) | fixed | `RestoredTokensTest` |
+| [A restore revives a revoked token](restore-revives-revoked-token.md) | fixed | `RestoredTokensTest`, `RestoredSqliteTokensTest`, `PostgresLedgerCheck.restoreOfDumpRevivesNoToken` |
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A restore from a directory that lacks a file succeeds, and its cluster never becomes ready](restore-without-file-is-never-ready.md) | fixed | `LostFilesTest` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
@@ -631,6 +660,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Prefix scans of the RocksDB emulation differed from the real engine](rocksdb-prefix-scans-differ.md) | fixed | `DifferentialTest.edgeCasesGiveTheSameResults` with `scanPrefixes` |
 | [A checkpoint of a read-only RocksDB database failed in the emulation](rocksdb-read-only-checkpoint-is-refused.md) | fixed | `DifferentialTest.edgeCasesGiveTheSameResults` with `copyReadOnlyDatabase`, `RefusalTest.namesTheUnsupportedFeature` |
 | [The RocksDB emulation accepted options and calls that the real engine refuses](rocksdb-refused-calls-succeed.md) | fixed | `DifferentialTest.edgeCasesGiveTheSameResults` with `combineOptions` and `makeRefusedCalls`, `RefusalTest.namesTheUnsupportedFeature` |
+| [A range deletion with a row cache was an error with every release of RocksDB](rocksdb-row-cache-refuses-range-deletion.md) | fixed | `DifferentialTest.rangeDeletionsWithARowCacheAreEmulatedIfTheReleaseAcceptsThem`, and `RefusalTest` |
 | [An emulated seek beyond an iterator's bound found nothing](rocksdb-seek-beyond-bound-finds-nothing.md) | fixed | `DifferentialTest`, with `seekOutsideBounds`, `deleteUnboundedFiles` and `parseBloomRatios` |
 | [A rollback after a lost disk is blamed for the promises of that disk](rollback-after-loss-keeps-lost-promises.md) | fixed | `ClockIncarnationTest.acceptsAVoteAfterTheEmptyDiskIsRolledBack` |
 | [A rollback right after a restore is a violation on the good library](rollback-right-after-restore-blames-good-library.md) | fixed | `RestoredClusterIT.acceptsCopyOfRestoredDiskBeforeAnyRecovery` |
@@ -638,6 +668,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
 | [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`, the case `term-behind-log` of `RuleTest` |
 | [The salted recovery turned a work limit into an inconclusive run](salted-recovery-swallows-work-limit.md) | fixed | `SaltedRecoveryIT.workLimitInTheRecoveryAbandonsTheRun` |
+| [A script of an earlier release replays as a pass, although its bug remains](script-replays-as-pass-after-upgrade.md) | fixed | `ScriptReplayIT`, `.ci/previous-release` |
 | [A script with a low bandwidth blamed the bundled library](scripted-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
 | [A scripted `settle_under_load` ran without the load settings](scripted-load-check-lacks-load-settings.md) | fixed | `GivenSettingsTest.scriptedLoadCheckDefaultsToTheLoadSettings` |
 | [A campaign passed without running a script](scripted-profile-never-runs.md) | fixed | `RequiredRunsTest.scriptWithASmallWeightIsRun`, `RequiredRunsTest.scenarioThatExceedsTheRunCountPreventsAPass` |
@@ -648,6 +679,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A workload that calls `setSerialFilter` no longer loaded](second-loader-cannot-set-serial-filter.md) | fixed | `WorkloadIT.passesWorkloadThatSetsSerialFilter` |
 | [A workload that registers an MBean or a URL handler factory does not load](second-loader-repeats-jvm-registration.md) | fixed | `WorkloadIT.passesWorkloadWithJvmWideRegistrations` |
 | [A workload that sets a factory for sockets, content handlers or JNDI does not load](second-loader-repeats-rare-factory.md) | fixed | `FactoryRegistrationTest` |
+| [A second server on the same node directory wrote to it before it was refused](second-server-rewrites-markers.md) | fixed | `SharedNodeDirectoryIT` |
 | [A paused second coordinator on SQLite stops the fleet](second-sqlite-coordinator-stops-fleet.md) | fixed | `CoordinatorFaultIT.refusesSecondCoordinatorOnSqlite` |
 | [With two adapter jars, their names decided which target ran](second-target-in-bundle-is-ignored.md) | fixed | `TargetBundleTest.selectsTheTargetThatVariesTheOtherWhateverTheNamesOfTheirJars` |
 | [The seed of a probe that ends its JVM can lack its crashes](seed-lacks-probe-that-ends-jvm.md) | fixed | `SearchLimitsIT.hostHasTheSeedOfEveryProbe`, `ProbeEnvironmentTest.publishedSeedReplaysACrashAtTheEndOfTheRecovery` |
@@ -665,12 +697,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A run with several groups and snapshots of 2 GiB reaches the event limit](several-groups-reach-the-event-limit.md) | fixed | `IdleTimeoutTest` |
 | [Several groups turn off checks and settings without a message](several-groups-turn-checks-off-silently.md) | fixed | `SeveralGroupsIT.reportListsWhatSeveralGroupsExclude`, `SeveralGroupsIT.ratisRefusesGrpcWithSeveralGroupsAndNeverDrawsIt` |
 | [The order of a shared map of enum keys could pass](shared-enum-map-order-passes.md) | fixed | `WorkloadIT.reportsApplyThatDependsOnOrderOfSharedMap` |
+| [A dependency's static initializer sees only the network interface `lo`](shared-initializer-sees-only-loopback-interface.md) | fixed | `SocketInterceptionTest.interfaceListInASharedInitializerIsAnEscape` |
 | [A parallel run made a hang inconclusive](shared-metrics-hide-a-hang.md) | fixed | `StateHasherTest.metricThatAParallelRunChangesIsNoPartOfTheState` |
 | [A finding named a repair that does not repair it](shifted-schedule-named-as-repair.md) | fixed | `AttributorTest.preemptionThatOnlyShiftsTheScheduleIsNoRepair` |
 | [A gap of any length excused a leader's commit](short-gap-excuses-commit.md) | fixed | `HiddenQuorumTest` |
 | [A short isolation of a server with sockets started no catch-up](short-isolation-needs-no-catch-up.md) | fixed | `ConnectionResetsTest.halfOfTheIsolationsBreakTheConnections` |
 | [A finding that needs short reads claimed every file system](short-read-finding-claims-any-file-system.md) | fixed | `StatedCauseIT.aRunWithShortReadsDoesNotClaimEveryFileSystem` |
 | [The default campaign did not shorten the reads of SOFAJRaft](short-reads-withdrawn-from-sofajraft.md) | fixed | `MissedBugsIT.defaultCampaignShortensReadsOfSofaJraft` |
+| [A short `--time-limit`, included files and the canary missed the deadline](short-time-limit-has-no-deadline.md) | fixed | `TaskDeadlineTest`, `VerdictDeadlineIT.anIncludedFileAndACanaryThatOutlastTheDeadlineAreNoPass`, `VerdictDeadlineIT.includedFilesAndTheCanaryStartAtHalfOfTheLimit` |
 | [Any later write cancelled the excuse of a short write](short-write-excuse-cleared.md) | fixed | `ExemptionTest.onlyItsRemainderEndsTheExemptionOfAShortWrite` |
 | [A cut inside the last batch goes unnoticed if its index slot is damaged too](shortened-log-with-damaged-index-is-accepted.md) | fixed | `DamagedSlotRecoveryTest` |
 | [A hidden `._*.log` file, as macOS creates, keeps a node from starting](sidecar-file-is-read-as-segment.md) | fixed | `RecoveryTest.ignoresAndKeepsForeignFilesWithItsSuffixes` |
@@ -684,10 +718,12 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One slow merge check takes all threads of its priority, and every later check waits for its end](slow-check-blocks-later-checks.md) | fixed | `FleetSharingTest.letsNoSlowCheckBlockLaterCheck` |
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
+| [A replicated ledger acknowledges nothing while all disks are slow](slow-disks-prevent-every-commit.md) | fixed | `SlowReplicasTest` |
 | [A follower with a slow disk repeatedly stops all writes](slow-follower-disk-stops-writes.md) | fixed | `BacklogTest.followerThatIsSlowerThanTheWritesStopsNone` |
 | [A follower with a slow disk installed one snapshot after another](slow-install-repeats-forever.md) | fixed | `BacklogTest.slowInstallIsNotRepeated` |
 | [Clients that read no responses blocked every large write](slow-readers-block-large-writes.md) | fixed | `HttpConnectionTest.unreadResponseHoldsNoPermit` |
 | [A slow `openState` is reported as a wrong state](slow-reference-open-is-divergence.md) | fixed | `WorkloadIT.passesWorkloadWhoseOpenOutlastsLivenessBound` |
+| [`SlowReplicasTest` could fail when its JVM was paused](slow-replicas-test-depends-on-pauses.md) | fixed | `SlowReplicasTest` |
 | [A few Ratis runs take over ten minutes, so a large night has errors and a late verdict](slow-runs-delay-a-nights-verdict.md) | fixed | `FillMonitorTest`, `StartedStepsTest.aRunCountsOnlyTheRepetitionsOfACycleThatItHasMade`, `ElectionLimitTest`, `WorkBudgetTest.onlyItsReceiversProgressAndTimePayForAChunk`, `VerdictDeadlineIT` |
 | [`fleet backup` fails on a healthy fleet whose snapshots sync slowly](slow-snapshot-fails-fleet-backup.md) | fixed | `StalledLeaderTest.slowSnapshotCausesNoElection` |
 | [With slow snapshots, a replaced node never catches up while writes continue](slow-snapshots-prevent-catch-up.md) | fixed | `StalledLeaderTest.emptiedNodeCatchesUpWhileEveryStateMachineStallsRepeatedly`, `resourceThatIsSlowOnAllNodesMovesLeadershipOncePerNode` |
@@ -697,6 +733,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A voter with slow syncs made every election fail](slow-voter-disk-livelocks-elections.md) | fixed | `ElectionAvailabilityTest.voteOfSlowDiskElectsLeaderAfterTheTimeout` |
 | [A finite chain of handoffs is slowed until the library's own timeout expires](slowed-handoffs-expire-a-timeout.md) | fixed | `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation` |
 | [A finite loop is slowed until the library's own timeout expires](slowed-loop-expires-a-timeout.md) | fixed | `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation` |
+| [A slowed loop made an unrelated race inconclusive](slowed-loop-makes-a-race-inconclusive.md) | fixed | `SlowLoopCheckTest.raceAfterASlowedLoopIsAViolation` |
+| [One transfer in small chunks counts as 300 transfers](small-chunks-count-as-repeated-transfers.md) | fixed | `TransferPacerTest.transferInSmallerChunksThanTheSettingIsNoRepetition`, `transferFromMemoryIsNoRepetition` and `endlessTransfersAreAStallAfterTheBaseTimeoutAndTheBacklog` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
@@ -708,6 +746,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A scripted crash could precede the save of a snapshot](snapshot-step-ends-before-save.md) | fixed | `ClusterRunTest.scriptedCrashWaitsForASnapshotWhoseSaveIsNotReported` |
 | [A saved snapshot was not checked if its node had no capture](snapshot-without-capture.md) | fixed | `SnapshotContentTest.requiresACaptureUnlessTheStateWasInstalled` |
 | [Snapshot files that only installs leak pass](snapshots-leaked-by-installs-pass.md) | fixed | `DeclaredPromisesIT.reportsOnlyTheMutant` |
+| [Simulated sockets differed from Linux and the JDK after a shutdown or a close](sockets-differ-after-shutdown.md) | fixed | `RealSocketComparisonTest.randomProgramHasResultsOfRealLoopback`, and four programs of `SelectorPrograms` |
 | [A target with sockets may claim messages that nobody decodes](sockets-target-claims-messages.md) | fixed | `SocketInterceptionTest.claimOfMessagesIsRefused` |
 | [With simulated sockets, closing a stream over a file's channel can block the run](sockets-unguard-file-stream.md) | fixed | `SocketInterceptionTest.streamOfFileChannelAwaitsConcurrentClose` |
 | [A correct spin lock was reported as a hang](spin-lock-reported-as-hang.md) | fixed | `ExecutorTasksTest.spinningTaskLetsPreemptedOwnerResume` |
@@ -715,6 +754,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One failed statement stopped a SQLite ledger for good](sqlite-failure-skips-rollback.md) | fixed | `LedgerFileTest.rollsBackAfterFailedQuery` |
 | [`fleet init --from ledger.db` rewrites a source that has a write-ahead log](sqlite-import-changes-its-source.md) | fixed | `LedgerImportTest.importsCommitsAndChangesNoFileOfSource` |
 | [`ledger.db` lacked finished campaigns after an orderly stop](sqlite-ledger-file-incomplete-after-stop.md) | fixed | `LedgerFileTest.keepsEveryCommitInOneFile`, `PostgresLedgerCheck.restoresDump` |
+| [A stack overflow skips the innermost `finally` blocks, and can leave a monitor held](stack-overflow-skips-handlers.md) | fixed | `RealJvmComparisonTest.stackOverflowRunsEveryHandlerAndReleasesEveryLock`, `stackOverflowRunsEveryCatchBlock` |
 | [Findings of a target with sockets did not replay](stack-traces-differ-between-search-and-replay.md) | fixed | `SocketInterceptionTest.encodedExceptionHasNoFrameOfTheJdkOrTheScheduler` |
 | [A killed JVM's attach socket failed the check for real writes](stale-attach-socket-fails-write-check.md) | fixed | `.ci/real-writes` |
 | [An old jar in `dependencies/` replaced the new one](stale-dependency-hides-new-one.md) | fixed | `TargetBundleTest.rejectsTwoVersionsOfADependencyUnlessTheBuildIsSaved` |
@@ -730,7 +770,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stall had one signature in the search and another in its replay](stall-signature-depends-on-carrier-thread.md) | fixed | `NodeThreadsTest.stallHasTheSameMechanismOnAThreadOfARealPool`, on JDK 25 |
 | [A few paused uploads block every large write](stalled-uploads-block-large-writes.md) | fixed | `HttpConnectionTest.pausedUploadsReserveOnlyTheirOwnSize` |
 | [Idle coordinators used up PostgreSQL's connections while a standby was absent](standby-outage-exhausts-connections.md) | fixed | `PostgresLedgerCheck.opensNoSessionOnServerThatCannotCommit` |
-| [The Kubernetes startup probe could end a long migration](startup-probe-ends-migration.md) | fixed | none; `.ci/containers` validates the manifest |
+| [A start of a half-restored directory blocked the repetition of the restore](start-blocks-repeated-restore.md) | fixed | `BackupTest.startDoesNotPreventRepetitionOfInterruptedRestore` |
+| [One start of a damaged copy made an export lose writes silently](start-of-copy-hides-damage-from-export.md) | fixed | `DamagedExportTest.missingEntriesAreReportedAfterEachStartOfLostNodeUntilItCatchesUp`, `exportWarnsOnlyIfEveryDirectoryIsLost` |
+| [The Kubernetes startup probe could end a long migration](startup-probe-ends-migration.md) | fixed | `ShippedFilesTest.startupProbeCannotEndAMigration` |
 | [A clock reading in a static final field counted as a constant](static-clock-reading-shared.md) | fixed | `SchedulingTest.staticInitializerReadsClockOfItsNode`, `HostIndependenceTest.eachIncarnationDrawsItsOwnStaticUuid` |
 | [A `static final` host name was `localhost` on every node](static-host-name-is-localhost.md) | fixed | `SocketInterceptionTest.staticHostNameIsThatOfTheNode`, `SocketInterceptionTest.hostNameInASharedInitializerIsAnEscape` |
 | [A node could not see an MBean of the workload's static initializer](static-mbean-is-invisible.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
@@ -757,6 +799,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep called a crash point correct whose disk was never recovered](sweep-counts-replaced-disk-as-recovery.md) | fixed | `SweepTotalsTest.crashPointIsJudgedByItsOwnDiskIfAStepReplacesIt` |
 | [A sweep can omit a second crash that release 0.4.0 tried](sweep-covers-only-pairs.md) | fixed | `FirstCrashSelectionTest.secondCrashAfterOneOfSeveralLeftoversIsFoundInTheSecondPass` |
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
+| [A sweep skips a second crash whose disk differs only in a modification time](sweep-ignores-attributes-that-a-recovery-reads.md) | fixed | `SweepCompletenessTest.secondCrashReachesADiskThatDiffersOnlyInAModificationTime` |
 | [A sweep's first run took quadratic time and memory](sweep-listing-exhausts-the-heap.md) | fixed | `FirstCrashSelectionTest.aLongRunRecoversOnlyItsFirstCrashesAlone` |
 | [The deciding case had a resent request only with some seeds](sweep-misses-other-restart-timings.md) | fixed | `DecidingCaseIT.crashInAResentRequestIsSwept` |
 | [A sweep of a host that restarts without replicas is inconclusive](sweep-of-an-empty-host-is-inconclusive.md) | fixed | `SeveralGroupsIT.sweepOfAHostWithoutReplicasIsComplete` |
@@ -767,6 +810,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep skips a second crash that fails only after a short downtime](sweep-recovers-a-minute-late.md) | fixed | `ProbeEnvironmentTest.sweepRecoversASecondCrashAfterItsOwnDowntime` |
 | [A sweep skipped all points before a profile's addressed fault](sweep-skips-points-before-addressed-fault.md) | fixed | `SweepCompletenessTest.sweepsThePointsBeforeAndAtAnAddressedFault`, `SweepCompletenessTest.sweepsTheCallOfAnArmedFault` |
 | [Below claim level LOG, a sweep skips second crashes that lose acknowledged entries](sweep-skips-second-crash-below-log-level.md) | fixed | `CrashKeyTest` |
+| [A sweep passes a library that fails after a second crash in its recovery](sweep-skips-second-crash-that-changes-only-memory.md) | fixed | `SecondPassTest.secondCrashThatChangesOnlyTheMemoryOfTheNextIncarnationIsRun`, `CrashKeyTest.stepThatChangesTheNextStartChangesTheKey` |
+| [Below claim level LOG, a sweep skips the second crash that loses an acknowledged write](sweep-skips-second-crash-that-loses-client-writes.md) | fixed | `SecondPassTest.lastOfSeveralEqualSecondCrashesIsRun`, `FirstCrashSelectionTest.lastOfSeveralEqualFirstCrashesGetsAllSecondCrashes` |
 | [A sweep used one value of a list](sweep-uses-one-choice.md) | fixed | `GivenSettingsTest.refusesKeysThatNoRunCanSatisfy` |
 | [A sweep passed although it checked no recovery](sweep-without-any-recovery-passes.md) | fixed | `SweepTotalsTest.sweepWithOnlyRefusedStartsIsNoPass`, `phaseWithOnlyRefusedStartsIsNoPass` |
 | [Another bug's finding clears a probe's deferred lost entry](symptom-clears-deferred-lost-entry.md) | fixed | `SearchLimitsIT.violationOfAnotherCrashClearsNoDeferredViolation` |
@@ -789,13 +834,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A deleted trace file grows without a limit](trace-limit-ignored-after-file-removal.md) | fixed | `TraceFileTest.endsAtLimitAfterFileIsDeleted` |
 | [A healthy cluster is inconclusive once its leader's trace is full](trace-limit-makes-healthy-cluster-inconclusive.md) | fixed | `UnorderedValidatorTest.acceptsReceiptsFromANodeWhoseRecorderHasStopped`, `TraceFileTest.recordsThatItStopsAtItsLimit` |
 | [`replay --trace-output` deleted a foreign file](trace-output-deletes-foreign-file.md) | fixed | `ForeignTraceFileTest.keepsAFileWithoutALineFeed` |
+| [`replay --trace-output` failed with several groups if only another timing showed the bug](trace-output-of-groups-fails-on-another-timing.md) | fixed | `SeveralGroupsIT.traceOutputHoldsTheRunThatReplacesAPassingOne` |
 | [Attribution and ranking blocked a campaign for minutes, without output](triage-blocks-campaign-silently.md) | fixed | `ShrinkerTest.overdueFindingIsReportedUnshrunkAndReplays`, `variantIsAbandonedAtItsEventLimit`. No test has a library that spins only in a variant |
 | [A store member with a truncated log segment never started](truncated-segment-prevents-clone.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A trusted node became lost](trusted-majority-does-not-start.md) | fixed | None; the code is [deleted](../restore.md) |
 | [`--trust-disk` on a volume snapshot loses an acknowledged write](trusted-undetected-copy-loses-writes.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A codec with a static field is an escape during an upgrade](two-builds-share-static-field-slot.md) | fixed | `TwoBuildsTest` |
 | [Two members that both need a rewind wait for each other](two-diverged-members-deadlock.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
-| [Two workers whose executors are killed turn good runs into errors](two-faulty-workers-fail-campaign.md) | fixed | `WorkerFailureTest.blamesNoRunForFaultyWorkersWhileHealthyOneIsBusy`, `failsNoMergeOnFaultyWorkersWhileHealthyOneIsInContact`, `boundsAttemptsOfRunThatEndsEveryExecutor` |
+| [Two workers whose executors are killed turn good runs into errors](two-faulty-workers-fail-campaign.md) | fixed | `WorkerFailureTest.blamesNoRunForFaultyWorkersWhileHealthyOneIsBusy`, `failsNoMergeOnFaultyWorkersWhileHealthyOneIsInContact`, `boundsAttemptsOfRunThatEndsEveryExecutor`, `blamesNoRunForFaultyWorkersWhileHealthyOneIsIdle`, `blamesNoRunForWorkersThatBecomeFaulty` |
 | [Two workers with full disks failed a campaign](two-full-disks-fail-campaign.md) | fixed | `WorkerFailureTest.keepsTaskForHealthyWorker`, `FleetTest.keepsTaskThatWorkerCannotSave` |
 | [Two old disks of five lost a write](two-rollbacks-lose-writes.md) | fixed | `LostVoterTest.twoRolledBackVotersOfFiveElectNoLeaderThatLacksCommittedEntry`, `RollbackSearchTest` |
 | [Unanswered deletes make the linearizability search quadratic](unanswered-deletes-slow-the-order-search.md) | fixed | `LinearizabilityCheckerTest.agreesWithEnumerationOfAllOrders` checks the results; no test asserts the speed |
@@ -818,11 +864,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [One worker's unreadable cached jar turns good runs into errors](unreadable-cached-jar-turns-runs-into-errors.md) | fixed | `FleetTest.blamesWorkerForJarThatChangesDuringTask` |
 | [A replica never replaces a file whose read fails](unreadable-file-is-never-replaced.md) | fixed | `ReplicatedDatabaseTest.replacesUnreadableFile` |
 | [Quorums went unchecked after an entry that no node recorded](unrecorded-entry-disables-quorums.md) | fixed | `HiddenEntryTest` |
+| [An unrelated `-D` option changed ZooKeeper's trace](unrelated-option-changes-the-trace.md) | fixed | `RunIndependenceTest.unrelatedPropertyAddsNoPreemptionPoint` |
 | [A `not-reproduced` finding left the baseline](unreproduced-finding-leaves-baseline.md) | fixed | `BaselineIT.unreproducedFindingIsRerunUntilItShowsAgain` |
 | [An unsaved voter change passed if the group ever had those voters](unsaved-voter-change-passes.md) | fixed | `ClientReplyTest.passesAChangeBackToEarlierVotersOnlyIfItIsSaved` |
 | [A clone that lost power before its sync was elected, and lacked acknowledged rows](unsynced-clone-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A kill and a power loss make a server's own directory look like a copy](unsynced-marker-state-looks-like-copy.md) | fixed | `RaftServerTargetIT.killAndPowerLossInTwoRenewalsAreNoCopy` |
 | [A loss of what a restore tool wrote is not traced to its missing sync](unsynced-write-of-a-tool-is-not-traced.md) | fixed | `CauseIT.tracesAnUnsyncedWriteOfTheRestoreTool` |
+| [A mishandled I/O error counted as another bug if no trial could test it](untested-error-reads-as-another-bug.md) | fixed | `RenamedCodeIT.anUntestedErrorMayBeTheMishandledOne` |
 | [Pages and commands described campaigns untruly](untrue-campaign-states.md) | fixed | `FleetIT.findsMutantOnWorkersAndStopsThemOnExit`, `FleetIT.workerSendsItsResultsAndReleasesItsLeasesOnSigterm`, `FleetIT.neverPassesWithoutWorkersOrResults` |
 | [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | None; the code is [deleted](../restore.md) |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
@@ -833,12 +881,15 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A URL handler's `parseURL` and `getDefaultPort` were ignored](url-handler-overrides-are-ignored.md) | fixed | `WorkloadIT.nodeSeesRegistrationsAsItsOwnJvmWould` |
 | [A file with more than 50 aliases was refused](valid-yaml-aliases-refused.md) | fixed | `YamlAliasTest` |
 | [`validate` blames a read after a restore whose event is in a gap](validate-blames-read-after-unrecorded-restore.md) | fixed | `RestoredClusterIT.validateDoesNotBlameAReadAfterAnUnrecordedRestore` |
+| [`validate` needed heap for each read](validate-keeps-every-read.md) | fixed | `CausalReadRulesTest` |
 | [`validate` needs several times the heap that the manual states](validate-needs-heap-for-every-entry.md) | fixed | `ValidationHeapIT` |
 | [CI did not notice a stale patch in seven sets of mutants](verify-omits-mutant-sets.md) | fixed | `mutants/compile` |
 | [`verify-target` accepted broken adapters](verify-target-accepts-broken-adapters.md) | fixed | `TargetVerifierIT` |
 | [`verify-target` did not compare the texts of failures](verify-target-ignores-failure-texts.md) | fixed | `FailureTextComparisonTest` |
 | [`validate` blames the server after an unannounced restore of its storage and its trace](volume-snapshot-with-trace-false-alarm.md) | fixed | `RestoreIT.volumeSnapshotCausesNoFalseAlarm` |
 | [A reply to a voter change during recovery passed](voter-change-reply-before-recovery-passes.md) | fixed | `ClientReplyTest.rejectsAReplyToAChangeDuringRecovery` |
+| [A voter whose catch-up took more than 60 s was never added](voter-is-never-added-if-transfer-exceeds-60-s.md) | fixed | `SlowLearnerTest`, `InterruptedVoterChangeIT` |
+| [Below claim level LOG, the voters are "unknown" after a loss that cannot hold a configuration](voters-are-unknown-after-a-loss-without-a-configuration.md) | fixed | `ReadBackBelowLogTest.requestedChangeLeavesVotersUnknownOnlyIfAReceivedEntryCanHoldIt`, `ClaimLevelAgreementIT.sweepAnswersUnknownOnlyIfACrashCanLoseAWrittenInstall` |
 | [`fleet runs` exited with 0 after violations](w1-fleet-runs-exits-zero.md) | fixed | `FleetTaskRunnerIT.aRepeatedTaskHasTheVerdictOfItsRuns` |
 | [The jgroups-raft adapter removed the last voter](w19-jgroups-adapter-removes-last-voter.md) | fixed | `ThreadedTargetsIT.jgroupsAdapterKeepsLastVoterAfterInheritedRemoval` |
 | [`validate` reports lost data after a safe, unannounced restore](w24-validate-alarms-after-safe-restore.md) | fixed | `RestoreIT.volumeSnapshotCausesNoFalseAlarm`, `TraceFileTest.revealsRollbackWithinIncarnation` |
@@ -865,6 +916,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The simulated `OutputStreamWriter` repeated a failed write](writer-repeats-failed-write.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `WriteCallsTest.makesExpectedWrites` |
 | [A durable state that is proved wrong is answered "data unknown"](wrong-durable-state-is-answered-unknown.md) | fixed | `ReadBackBelowLogTest.divergedWorkloadHasIncorrectData` |
 | [A snapshot with the data of another index, or a wrong term, passed](wrong-snapshots-accepted.md) | fixed | `SnapshotContentTest` |
+| [A target's use of XML changed the URLs of the whole JVM](xml-handler-changes-other-urls.md) | fixed | `JdkLeakTest.urlsOutsideATargetKeepTheirMeaning` |
+| [An XInclude read the real disk](xml-include-reads-the-real-disk.md) | fixed | `JdkLeakTest.includesFileOfTheSimulatedDisk`, `readsExternalTypeFromTheSimulatedDisk`, `documentIncludesNothingFromTheRealDisk`, `includeFromAHostIsAnEscapeOnlyInANode` |
 | [The JDK's XML parser read the real disk](xml-parser-reads-the-real-disk.md) | fixed | `JdkLeakTest.reportsEscape` |
 | [Nodes were stopped with `faults.clean_stops: 0`](zero-clean-stops-still-stops-nodes.md) | fixed | `GivenSettingsTest.noStepIsACleanStopIfTheirCountIsZero` |
 | [`faults.crashes: 0` cancelled `faults.install_crash_percent`](zero-crashes-cancel-install-crashes.md) | fixed | `GivenSettingsTest.installCrashesNeedNoUniformCrashes` |
@@ -872,15 +925,17 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | None; the code is [deleted](../restore.md) |
 | [Two bugs with one observable mechanism are one finding](bugs-with-one-mechanism-share-a-finding.md) | limit | none; the builds with one fix are not committed |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | limit | `UncountedWorkTest` |
+| [The throttle of the load leaves a stall undecided, also with small snapshots](load-throttle-hides-stall-with-small-snapshots.md) | limit | `ThrottledLoadIT` requires that such a run is inconclusive, and no pass |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | limit | `SignatureIT.twoBugsHaveTwoSignatures` |
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | limit | `SignatureIT.oneBugHasOneSignature` |
-| [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | limit | `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader`, for the pair |
+| [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | limit | `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader` for the pair, `UndetectableRollbackTest.oldCopyAndRemovedNodesLoseCommittedEntryBecauseOfOpenBug` |
 | [Two uses of enum constants behave differently in the sandbox](remaining-jdk-differences.md) | limit | `RealJvmComparisonTest.differsFromRealJvmAsDocumented` |
-| [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | limit | None; the case is outside the guarantee |
+| [A process that is restored with its memory stays confirmed](restored-memory-image-stays-confirmed.md) | limit | `UndetectableRollbackTest.memoryImageLosesCommittedEntryBecauseOfOpenBug` |
 | [A serialized collection cannot be read outside the simulator](serialized-collections-have-simulated-names.md) | limit | `RealJvmComparisonTest.differsFromRealJvmAsDocumented`, with `serializeHashMap` |
-| [A slow leak passes](small-leaks-pass.md) | limit | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsAFewLeftoversThatAccumulateSlowly` |
+| [A slow leak passes](small-leaks-pass.md) | limit | `DeclaredPromisesIT.reportsOneByteAboveALimit`, `reportsOnlyTheMutant`, `ResourceHistoryTest.acceptsLeakOfOneFileInTwoRepetitionsBecauseOfOpenBug`, `reportsLeakOnlyAbove52FilesIn64Repetitions` |
 | [A sweep misses a violation that needs another timing of the restart](sweep-depends-on-restart-timing.md) | limit | `DecidingCaseIT.serviceDuringARecoveryIsFoundWithoutASlowNode`, `ExhaustiveStrategyTest.sweepDelaysEachKindOfCallOnceAndEachFirstCrash` |
 | [The `linux` model tears a page in a way that was never measured](tear-within-page-is-unmeasured.md) | limit | `LossClassificationTest.tearsPageOnlyWithSmallerAtomicWrites` |
+| [After a clock jump, one build's coordinator expires the live workers of another build](clock-jump-expires-leases-of-other-build.md) | not a bug | none, because the manual excludes two builds on one ledger |
 | [One finding of Ratis delayed a report by five minutes](costly-attribution-delays-report.md) | not a bug | none, because the verdict is right |
 | [Two ways in which a fleet waits](fleet-stalls.md) | not a bug | `FleetTest.startsNoTaskWithoutLedger` |
 | [A handled I/O error excuses a later stall](handled-error-excuses-stall.md) | not a bug | `LivenessCheckTest.ioErrorExemptsAStallUnlessTheTargetDeclaresProgress` |

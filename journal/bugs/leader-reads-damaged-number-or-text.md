@@ -40,3 +40,16 @@ A replica needs the disk space of `ledger.db` once more, 64 MiB more page cache,
 | The mirror's share of the leader's CPU time, in the first minute | | 3% |
 
 Both audits were clean. With 10,000 workers, both versions overloaded those cores. In 230 s, the old one stored 25,947 results, and the new one 4,800 and 40,003, so these runs show no cost or gain.
+
+On 32 idle cores, release 0.5.0 and commit 840fde93 then ran alternately with 10,000 workers, three times each:
+`benchmarks/fleet-load --tasks 110000 --faults kill-leader,pause-leader --interval 20`. That compares all changes since the release, not the mirror alone. All six audits were clean.
+
+| | 0.5.0 | 840fde93 |
+|---|---|---|
+| Tasks a second; the sleeping workers bound it | 915, 917, 917 | 912, 914, 913 |
+| Median answer, ms | 38, 40, 38 | 56, 54, 48 |
+| Longest idle time after the leader's kill, s | 2.1, 2.2, 2.0 | 2.2, 2.7, 1.9 |
+| After its pause, s | 3.6, 3.6, 3.6 | 3.6, 3.6, 4.2 |
+| Until the killed leader is healthy, s | 8.6, 8.7, 8.8 | 11.1, 10.8, 10.7 |
+| CPU seconds, with the load generators | 1,450, 1,447, 1,431 | 1,592, 1,556, 1,498 |
+| Largest replica at the end, MiB on disk | 318, 310, 314 | 358, 347, 372 |
