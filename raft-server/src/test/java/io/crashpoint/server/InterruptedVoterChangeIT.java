@@ -3,7 +3,9 @@ package io.crashpoint.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.server.config.ServerSettings;
+import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +42,26 @@ class InterruptedVoterChangeIT {
       assertThat(cluster.sendRequest(leaderId, "PUT", "/v1/voters", "A,B,C,D").statusCode())
           .as("a repetition waits for the pending change")
           .isEqualTo(200);
+    }
+  }
+
+  /** A successor may have changed the voters again, so the pending result may be stale. */
+  @Test
+  void isolatedLeaderDoesNotJoinPendingChange(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3, ServerSettings.DEFAULTS)) {
+      cluster.addNode(3);
+      cluster.startNodes(0, 1, 2);
+      cluster.waitUntilConfirmed(0, 1, 2);
+      int leaderId = cluster.waitForLeader(0);
+      Callable<HttpResponse<String>> request =
+          () -> cluster.sendRequest(leaderId, "PUT", "/v1/voters", "A,B,C,D");
+      new Thread(new FutureTask<>(request)).start();
+      cluster.waitForStatus(
+          leaderId, "D is a learner", status -> !status.get("learners").isEmpty());
+
+      cluster.killNodes((leaderId + 1) % 3, (leaderId + 2) % 3);
+
+      assertThat(request.call().statusCode()).as("the status of a repetition").isEqualTo(503);
     }
   }
 }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** {@code /v1/status}, {@code /v1/voters} and {@code /v1/snapshot}. */
 final class ClusterEndpoints {
+  private static final String LEADERSHIP_CHECK_KEY = "voters";
+
   private final KeyValueNode node;
   private final AddressResolver addresses;
   private @Nullable CompletableFuture<Configuration> pendingChange;
@@ -65,7 +67,9 @@ final class ClusterEndpoints {
   /** A catch-up can outlast a request, so a repeated request waits for the same change. */
   private synchronized CompletableFuture<Configuration> startOrJoinChange(NodeSet voters) {
     if (pendingChange != null && !pendingChange.isDone() && voters.equals(pendingVoters)) {
-      return pendingChange;
+      // A deposed leader's pending result may be stale. A read succeeds only at the current leader.
+      CompletableFuture<Configuration> joinedChange = pendingChange;
+      return node.readKey(LEADERSHIP_CHECK_KEY).thenCompose(result -> joinedChange);
     }
     CompletableFuture<Configuration> change =
         node.getRaftNode().changeVoters(voters).thenCompose(this::removeLearners);
