@@ -145,6 +145,20 @@ class DamagedExportTest {
   }
 
   @Test
+  void hardStateOfEarlierTermDoesNotHideTruncation() throws IOException {
+    byte[] earlierState = Files.readAllBytes(node.resolve("hard-state"));
+    List.of(0, 1, 2).forEach(cluster::startNode);
+    cluster.waitUntilConfirmed(2);
+    cluster.writeText(TEXT);
+    cluster.awaitText(2, TEXT + TEXT);
+    cluster.close();
+    Files.write(node.resolve("hard-state"), earlierState);
+    Files.delete(getSegment(-1));
+
+    assertExportRefused("lacks its last");
+  }
+
+  @Test
   void gapBehindSnapshotLosesNothing() throws IOException {
     Path firstSegment = getSegment(0);
     byte[] content = Files.readAllBytes(firstSegment);

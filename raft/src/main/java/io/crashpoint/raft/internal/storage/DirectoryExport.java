@@ -231,6 +231,8 @@ public final class DirectoryExport implements Closeable {
             Math.min(state.commitIndex(), lastIndex),
             snapshot == null ? 0 : snapshot.getMetadata().index());
     long syncedIndex = inspection.syncedIndex();
+    // In a copy of a running node, the hard state can be older than the log.
+    long term = Math.max(state.term(), history.getTerm(lastIndex));
     return new Content(
         new DirectorySummary(
             directory,
@@ -240,7 +242,7 @@ public final class DirectoryExport implements Closeable {
             commitIndex,
             history.getTerm(commitIndex),
             syncedIndex == OfflineStorage.UNKNOWN_INDEX ? 0 : Math.max(0, syncedIndex - lastIndex)),
-        new SyncedEnd(syncedIndex, state.term(), state.stamp().catchingUp()),
+        new SyncedEnd(syncedIndex, term, state.stamp().catchingUp()),
         history);
   }
 
