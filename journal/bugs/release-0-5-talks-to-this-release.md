@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester of the Raft library
-- Test: none; only the manual changed
+- Test: `PeerReceiverTest.refusesHelloOfPreviousRelease`
 
 ## Symptom
 
@@ -14,4 +14,7 @@ The sentence was written when every release had raised a message and a file vers
 
 ## Fix
 
-The manual says which releases refuse each other. The upgrade procedure is unchanged.
+The peer protocol has version 4, so servers and coordinators of the two releases refuse each other. The upgrade procedure is unchanged.
+A first change had only corrected the manual.
+
+Release 0.5.0 still opens a directory of 0.6.0, and the manual says so. Refusing that would need a new version of a file whose content has not changed.

@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * alone would take minutes to notice a lost peer, or to resume after a partition.
  */
 final class PeerProtocol {
-  static final int VERSION = 3;
+  static final int VERSION = 4;
   static final int CHALLENGE_BYTES = 32;
   static final int MAX_HANDSHAKE_FRAME_BYTES = 64;
   static final int MAX_FRAME_BYTES = Integer.BYTES + Long.BYTES + MessageCodec.MAX_MESSAGE_BYTES;

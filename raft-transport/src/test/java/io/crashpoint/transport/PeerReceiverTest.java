@@ -55,6 +55,19 @@ class PeerReceiverTest {
     assertThat(received).hasSize(1);
   }
 
+  /** Release 0.5.0 sends version 3, and the metadata of its snapshot chunks has another meaning. */
+  @Test
+  void refusesHelloOfPreviousRelease() {
+    EmbeddedChannel channel = createChannel();
+
+    writeFrame(
+        channel,
+        ByteBufUtil.getBytes(
+            Unpooled.copyInt(3, SENDER).writeBytes(PeerProtocol.createChallenge())));
+
+    assertThat(channel.isOpen()).isFalse();
+  }
+
   @Test
   void refusesOversizedFrameFromItsLength() {
     EmbeddedChannel unauthenticated = createChannel();
