@@ -1,10 +1,10 @@
 # The voters change from A,B,C to A,B,D while the retained voter B is cut off. B then installs a
 # snapshot. The sweep crashes B before every storage call of that install, with every class of
 # lost writes. Before it passes, it crashes B again before every later storage call, after each
-# distinct disk that a first crash leaves, and runs the cluster from each distinct second disk.
+# distinct disk that a first crash leaves.
 version: 1
 sweep: {nodes: B, phase: install, recovery: true}
-runs: 10000000
+runs: 1000000
 
 cluster: {voters: 3, spares: 1}
 snapshot: {bytes: 12KB, chunk_bytes: 4KiB}

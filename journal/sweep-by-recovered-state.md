@@ -119,7 +119,7 @@ The three libraries above have violations, so they get no second pass; they were
 ## Every distinct second crash
 
 Choosing second crashes by their recovery alone gave [false](bugs/sweep-skips-second-crash-that-changes-only-memory.md) [passes](bugs/sweep-skips-second-crash-that-loses-client-writes.md),
-so the second pass runs all that differ in their disk, promises or next start. It shares none between first crashes, whose peers differ.
+so the first fix ran all that differ in their disk, promises or next start, and shared none between first crashes. The next section replaces it.
 
 `check examples/retained-voter.yaml --seed 5` on the bundled library, on four cores of a busy machine with JDK 17:
 
@@ -137,8 +137,26 @@ A sample of 2% of their distinct first crashes, with the seed 1, gave these coun
 | SOFAJRaft | 715 | 15 | 280 |
 | Kafka | 513 | 9 | 392 |
 
-So expect about 200,000 runs for SOFAJRaft and Kafka, and up to 3,000,000 for Ratis, less those after a wrong first recovery. The example's `runs` is now 10,000,000.
+So expect about 200,000 runs for SOFAJRaft and Kafka, and up to 3,000,000 for Ratis, less those after a wrong first recovery.
 A first crash of both passes runs twice, and the report's count of crashes without a run includes second ones that only the first pass skipped.
+
+## One run for each path of a recovery
+
+That cost hours in every gate of a large library. The second pass now takes its evidence from the recovery alone, which it repeats in the copy of the library with a probe at every branch.
+A defect in the node's memory needs other branches, other calls or other files, so [the key](../docs/search.md#sweeps) has all three. The search's own probes were not enough: they cover only code with a recovery's name.
+
+Below `LOG` the harness cannot see every promise. There the key also has the branches of the first recovery, which decide how the node makes them, and the last crash of each key in a run is chosen.
+Every distinct second crash is still run for a host of several groups, and after a first recovery that differed from the recovery alone.
+
+Runs and CPU seconds, each measured once on four shared cores. SOFAJRaft ran only the profile `cut-before-joint`, with every finding muted, which gives the second pass of a gate.
+
+| Second crashes in the second pass | Bundled library, seed 5, JDK 17 | SOFAJRaft, seed 1, JDK 25 |
+|---|---|---|
+| One for each state and files, with the false passes | 3,469 in 27 s | 2,828 in 109 s |
+| Every distinct one | 41,911 in 197 s, under more load | About 67,000, a third of the estimate above |
+| **One for each path** | 5,180 in 32 s | 9,083 in 254 s |
+
+With `audit_percent: 0`, both mutants that forget their segments are rejected with the seeds 1, 2 and 5. The full second pass of Ratis and Kafka was not measured.
 
 ## Against release 0.5.0
 

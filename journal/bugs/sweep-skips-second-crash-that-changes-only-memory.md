@@ -19,5 +19,5 @@ and `CrashKey` lacked the next start's build, settings and clock offset.
 
 ## Fix
 
-In the [second pass](../sweep-by-recovered-state.md#every-distinct-second-crash), the cluster runs every distinct second crash after each distinct first one. No recovery alone replaces a run there,
-and the key has the next start. Adding a recovery's calls to the old key was rejected: two paths can make the same calls.
+The [second pass](../sweep-by-recovered-state.md#one-run-for-each-path-of-a-recovery) runs a second crash for each path of the next recovery: its branches, its calls and the files that it found.
+The key also has the promises and the next start. The calls alone would not do, since two paths can make the same ones. A run for every distinct second crash [cost too much](second-pass-takes-hours.md).

@@ -15,5 +15,5 @@ Below `LOG`, an acknowledgement to a client is no bound on a recovery, so the re
 
 ## Fix
 
-The [second pass](sweep-skips-second-crash-that-changes-only-memory.md) runs each distinct disk. Of equal crashes, first or second, it takes the last, which follows every promise that an earlier one does.
+The [second pass](sweep-skips-second-crash-that-changes-only-memory.md) has the saved and answered operations in its key, and the branches of the first recovery. Of equal crashes, first or second, it takes the last, which follows every promise that an earlier one does.
 That needs no record of the promises, so it holds for any number of voters.

@@ -11,11 +11,16 @@ import io.crashpoint.explorer.SharedRecoveries;
 import io.crashpoint.explorer.SharedRecoveries.Recovery;
 import io.crashpoint.explorer.probe.ProbedCrash;
 import io.crashpoint.model.Violation;
+import io.crashpoint.sandbox.LoadedTarget;
+import io.crashpoint.sandbox.coverage.CoverageSite;
+import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.scenario.setting.FaultKind;
+import io.crashpoint.scenario.setting.Settings;
 import io.crashpoint.scenario.step.CallAddress;
 import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.simulator.application.WorkloadProblem;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.RecoveredState;
@@ -69,6 +74,7 @@ final class CrashRecoverer {
   private final Consumer<ProbedCrash> probeListener;
   private final Map<NodeDisk, List<Variant>> variantsByDisk = new HashMap<>();
   private long recoveryCount;
+  private boolean recordsBranches;
 
   /**
    * {@code runHash} identifies the run, which is the scope of a disk's fingerprint. {@code
@@ -83,6 +89,11 @@ final class CrashRecoverer {
     this.runHash = runHash;
     this.sharedRecoveries = sharedRecoveries;
     this.probeListener = probeListener;
+  }
+
+  /** Gives each recovery its {@link Recovery#branchHash}. It must precede the first recovery. */
+  void enableBranchRecording() {
+    recordsBranches = true;
   }
 
   /** Recovers an earlier disk of the same fingerprint, to learn which attributes matter. */
@@ -154,10 +165,10 @@ final class CrashRecoverer {
   private Recovery findRecovery(ProbedCrash crash) {
     DiskImage image = createImage(crash);
     return sharedRecoveries.findRecovery(
-        crash.crashPoint().nextSetup(),
-        crash.crashPoint().address().node(),
+        crash.crashPoint(),
         crash.effect().kind(),
         image,
+        recordsBranches,
         () -> recoverImage(crash, image));
   }
 
@@ -175,6 +186,7 @@ final class CrashRecoverer {
             /* capturePoints= */ true);
     // No lost effect names damage, so each damaged disk counts as a state of its own.
     long damageHash = image.isDamaged() ? hashFiles(image) : 0;
+    long branchHash = recordsBranches ? hashBranches(crash, image) : 0;
     RecoveredState state = recovery.state();
     if (state == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());
@@ -184,6 +196,8 @@ final class CrashRecoverer {
           Digests.combine(failureHash, damageHash),
           0,
           Set.of(),
+          branchHash,
+          recovery.repairHash(),
           recovery.workload(),
           recovery.readSet());
     }
@@ -193,8 +207,63 @@ final class CrashRecoverer {
         Digests.combine(hashText(state.toString()), damageHash),
         hashContent(finalDisk),
         hashTraits(recovery.points(), finalDisk),
+        branchHash,
+        hashRepairs(image, recovery),
         recovery.workload(),
         recovery.readSet());
+  }
+
+  /** Repeats the recovery in the copy of the library that has a probe at every branch. */
+  private static long hashBranches(ProbedCrash crash, DiskImage image) {
+    CapturedCrashPoint point = crash.crashPoint();
+    NodeSetup setup = point.nextSetup();
+    LoadedTarget copy = setup.target().getInstrumentedCopy();
+    Set<Long> branchHashes = new HashSet<>();
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(copy.getClassLoader());
+    try {
+      CoverageRecorder.getCurrent()
+          .recordSeparately(
+              (siteIndex, outcome) -> {
+                CoverageSite site = copy.getCoverage().getSite(siteIndex);
+                branchHashes.add(Digests.combine(site.hash(), site.isTaken(outcome) ? 1 : 0));
+              },
+              () ->
+                  IsolatedNode.probeRecovery(
+                      new NodeSetup(copy, setup.scenario(), setup.replicas()),
+                      point.address().node(),
+                      image,
+                      point.roles(),
+                      point.time().addDowntime(crash.effect()),
+                      /* capturePoints= */ false));
+    } finally {
+      thread.setContextClassLoader(previousLoader);
+    }
+    // Equal branches leave another memory under other settings, or at another wall-clock time.
+    Settings settings = setup.scenario().settings();
+    String start =
+        Settings.listSettings().stream().map(settings::formatValue).toList()
+            + " "
+            + setup.scenario().library()
+            + " "
+            + point.time().wallClockOffsetMillis();
+    return Digests.combine(sumHashes(branchHashes), hashText(start));
+  }
+
+  /** A library can keep whether a file existed without a branch, and a dependency has no probes. */
+  private long hashRepairs(DiskImage image, IsolatedNode.Recovery recovery) {
+    IsolatedNode.RecoveryPoint end = recovery.points().get(recovery.points().size() - 1);
+    long hash = Digests.combine(recovery.repairHash(), end.callIndex());
+    for (FileSummary file : image.listFiles()) {
+      hash = Digests.combine(hash, hashText(file.path()));
+    }
+    DiskModel model = scenario.settings().getDiskModel();
+    return Digests.combine(hash, sumHashes(hashLostEffects(end.disk(), model, Loss.ALL)));
+  }
+
+  static long sumHashes(Set<Long> hashes) {
+    return hashes.stream().mapToLong(Long::longValue).sum();
   }
 
   private long hashContent(DiskState disk) {

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -215,9 +216,9 @@ final class CrashSelector {
   }
 
   /**
-   * Returns a run for each distinct disk and promises, whatever recovery alone gives: no comparison
-   * covers the memory of the restarted node. Of equal crashes the last is run, because below the
-   * claim level LOG the key lacks promises that the node has made to its peers and clients.
+   * Returns a run for each distinct disk and promises, where recovery alone is no evidence. Of
+   * equal crashes the last is run, because below the claim level LOG the key lacks promises that
+   * the node has made to its peers and clients.
    */
   List<CorpusCandidate> selectDistinctCrashes(List<ProbedCrash> crashes) {
     Map<CrashKey, ProbedCrash> lastCrashesByKey = new HashMap<>();
@@ -225,6 +226,49 @@ final class CrashSelector {
     IdentityHashMap<ProbedCrash, StateKey> selected = new IdentityHashMap<>();
     lastCrashesByKey.values().forEach(crash -> selected.put(crash, StateKey.NONE));
     return listCandidates(crashes, selected);
+  }
+
+  /**
+   * Returns the last crash of each context and {@link RecoveredCrash#hashPath path}, and each
+   * possible cause of a wrong recovery. The campaign makes one run for each key, whichever first
+   * crash led to it.
+   *
+   * @param contextHasher returns a hash of the scenario, its progress and the node's promises
+   */
+  List<CorpusCandidate> selectDistinctPaths(
+      List<ProbedCrash> crashes,
+      ToLongFunction<ProbedCrash> contextHasher,
+      UnaryOperator<List<ProbedCrash>> auditChooser) {
+    Map<CrashKey, ProbedCrash> lastCrashesByKey = new LinkedHashMap<>();
+    for (ProbedCrash crash : crashes) {
+      CrashKey key = recoverer.createKey(crash);
+      // The removal keeps the values in the order of the run.
+      lastCrashesByKey.remove(key);
+      lastCrashesByKey.put(key, crash);
+    }
+    IdentityHashMap<ProbedCrash, StateKey> selected = new IdentityHashMap<>();
+    List<RecoveredCrash> recovered = new ArrayList<>();
+    lastCrashesByKey.forEach(
+        (key, crash) -> {
+          if (!addRecovery(crash, key, recovered)) {
+            selected.put(crash, StateKey.NONE);
+          }
+        });
+    Map<StateKey, ProbedCrash> lastCrashesByPath = new HashMap<>();
+    for (RecoveredCrash crash : recovered) {
+      lastCrashesByPath.put(
+          createSharedKey(contextHasher.applyAsLong(crash.crash()), crash.hashPath()),
+          crash.crash());
+    }
+    for (RecoveredCrash crash : selectMinimalLosses(recovered)) {
+      selected.put(
+          crash.crash(),
+          createSharedKey(
+              contextHasher.applyAsLong(crash.crash()),
+              Digests.combine(crash.hashPath(), hashCause(crash))));
+    }
+    lastCrashesByPath.forEach((runKey, crash) -> selected.putIfAbsent(crash, runKey));
+    return addAuditedCrashes(crashes, selected, auditChooser);
   }
 
   /**
@@ -303,6 +347,13 @@ final class CrashSelector {
     for (RecoveredCrash crash : selectMinimalLosses(recovered)) {
       selected.put(crash.crash(), createSharedKey(scenarioHash, hashCause(crash)));
     }
+    return addAuditedCrashes(crashes, selected, auditChooser);
+  }
+
+  private static List<CorpusCandidate> addAuditedCrashes(
+      List<ProbedCrash> crashes,
+      IdentityHashMap<ProbedCrash, StateKey> selected,
+      UnaryOperator<List<ProbedCrash>> auditChooser) {
     auditChooser
         .apply(crashes.stream().filter(crash -> !selected.containsKey(crash)).toList())
         .forEach(crash -> selected.put(crash, StateKey.NONE));
@@ -315,7 +366,7 @@ final class CrashSelector {
         crash.hashState(),
         crash.lostEffectHashes().isEmpty()
             ? Digests.combine(CrashContext.hashCall(address), address.occurrence())
-            : crash.lostEffectHashes().stream().mapToLong(Long::longValue).sum());
+            : CrashRecoverer.sumHashes(crash.lostEffectHashes()));
   }
 
   private static StateKey createSharedKey(long scenarioHash, long hash) {

@@ -39,4 +39,13 @@ record RecoveredCrash(
   long hashOutcome() {
     return Digests.combine(hashState(), recovery.contentHash());
   }
+
+  /**
+   * Returns a hash of that outcome and of the code path to it, which stands for the node's memory.
+   */
+  long hashPath() {
+    return Digests.combine(
+        Digests.combine(hashOutcome(), crash.effect().kind().ordinal()),
+        Digests.combine(recovery.branchHash(), recovery.repairHash()));
+  }
 }

@@ -37,6 +37,7 @@ import io.crashpoint.triage.probe.RunPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -219,6 +220,45 @@ class SecondCrashSelectionTest {
       assertThat(selectCrashes(recoverer, replaceFlushedIndex(0))).isEmpty();
       assertThat(selectCrashes(recoverer, replaceFlushedIndex(3))).hasSize(1);
     }
+  }
+
+  /** Each recovery truncates the tail, but only the longest tail has a record's header. */
+  @Test
+  void equalRepairsGetOneRunForEachSetOfBranches() throws IOException {
+    runScenario(point -> {});
+    List<ProbedCrash> crashes = List.of(appendTail(0, 64), appendTail(1, 2), appendTail(2, 3));
+    CrashRecoverer recoverer = createRecoverer(scenario, new SharedRecoveries());
+    recoverer.enableBranchRecording();
+
+    List<CorpusCandidate> selected =
+        new CrashSelector(recoverer).selectDistinctPaths(crashes, crash -> 0, skipped -> List.of());
+
+    assertThat(crashes)
+        .map(recoverer::recoverCrash)
+        .allMatch(crash -> !crash.hasSymptom())
+        .map(crash -> List.of(crash.hashOutcome(), crash.recovery().repairHash()))
+        .satisfies(hashes -> assertThat(Set.copyOf(hashes)).hasSize(1));
+    assertThat(selected)
+        .map(candidate -> candidate.fault().address())
+        .containsExactly(points.get(0).address(), points.get(2).address());
+  }
+
+  /** Returns a kill with the last point's disk, whose log ends with {@code byteCount} zeros. */
+  private ProbedCrash appendTail(int pointIndex, int byteCount) throws IOException {
+    SimulatedDisk disk =
+        new SimulatedDisk(
+            points.get(points.size() - 1).disk().createImage(DiskModel.PROCESS, Loss.ALL),
+            call -> null);
+    try (Stream<Path> files = Files.walk(disk.getRoot())) {
+      Path log = files.filter(file -> file.toString().endsWith(".log")).findFirst().orElseThrow();
+      Files.write(log, new byte[byteCount], StandardOpenOption.APPEND);
+    }
+    CapturedCrashPoint point = points.get(pointIndex);
+    return new ProbedCrash(
+        point.withRecoveryPoint(
+            new IsolatedNode.RecoveryPoint(
+                0, 0, disk.captureState(), point.time(), null, false, Set.of())),
+        KILL);
   }
 
   private static CrashRecoverer createRecoverer(Scenario script, SharedRecoveries shared) {

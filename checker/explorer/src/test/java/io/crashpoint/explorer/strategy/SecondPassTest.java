@@ -5,7 +5,12 @@ import static io.crashpoint.explorer.TestTargets.createExecutor;
 import static io.crashpoint.explorer.TestTargets.syncPath;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.explorer.CorpusCandidate;
 import io.crashpoint.explorer.RunResult;
+import io.crashpoint.explorer.RunTask;
+import io.crashpoint.explorer.SearchState;
+import io.crashpoint.explorer.StateKey;
+import io.crashpoint.explorer.execution.RunExecutor;
 import io.crashpoint.explorer.execution.SearchTaskRunner;
 import io.crashpoint.explorer.plan.SearchPlan;
 import io.crashpoint.explorer.plan.SearchSummary;
@@ -14,6 +19,7 @@ import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.LoadedTarget;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.ConfigReader;
+import io.crashpoint.scenario.seed.Schedule;
 import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.NodeEnvironment;
 import io.crashpoint.target.TargetNode;
@@ -22,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -94,6 +101,24 @@ class SecondPassTest {
             });
 
     assertThat(listFailures(target)).containsExactly("acknowledged");
+  }
+
+  @Test
+  void firstCrashesShareTheRunsOfEqualSecondCrashes() {
+    RunExecutor executor = createExecutor(CORRECT, CONFIG);
+    Schedule fresh = Schedule.createFresh(0, 1);
+    List<StateKey> runKeys = new ArrayList<>();
+
+    RunTask audit = new RunTask(1, fresh, CorpusCandidate.FULL_AUDIT.classHash());
+    for (CorpusCandidate first : executor.executeRun(audit, new SearchState()).corpusCandidates()) {
+      RunTask task =
+          new RunTask(2, fresh.withFault(first.fault(), null), first.stateKey().classHash());
+      executor.executeRun(task, new SearchState()).corpusCandidates().stream()
+          .filter(second -> second.fault().effect().kind().isCrash() && !second.isRequired())
+          .forEach(second -> runKeys.add(second.stateKey()));
+    }
+
+    assertThat(Set.copyOf(runKeys)).isNotEmpty().hasSizeLessThan(runKeys.size());
   }
 
   /** Returns the distinct messages that the runs of both passes fail with. */

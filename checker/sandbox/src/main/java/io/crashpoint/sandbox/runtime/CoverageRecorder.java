@@ -48,6 +48,21 @@ public final class CoverageRecorder {
     reportsEveryHit = true;
   }
 
+  /** Reports what {@code action} executes only to {@code actionListener}, then resumes. */
+  public void recordSeparately(Listener actionListener, Runnable action) {
+    BitSet previousOutcomes = (BitSet) seenOutcomes.clone();
+    Listener previousListener = listener;
+    boolean reportedEveryHit = reportsEveryHit;
+    restartRecording(actionListener);
+    try {
+      action.run();
+    } finally {
+      restartRecording(previousListener);
+      seenOutcomes.or(previousOutcomes);
+      reportsEveryHit = reportedEveryHit;
+    }
+  }
+
   /** Returns the index of the site whose storage call is in progress, or -1. */
   public int getStorageSiteIndex() {
     return storageSiteIndex;

@@ -196,6 +196,23 @@ class TransferPacerTest {
             context.getElectionTimeouts(expectedTimeoutCount + 10));
   }
 
+  /** No such chunk is paced or counted as a transfer, so another limit must end the wait. */
+  @Test
+  void endlessTransfersFromMemoryAreAStall() {
+    FakeTarget target =
+        new FakeTarget(
+            environment -> {
+              environment.getObserver().reportClaim(new Event.SteppedDown());
+              writeChunkFile(environment, 0);
+              repeatChunk(environment);
+            });
+    RunContext context = createContext(target, "disk: {latency: 10ms}\nsteps: [settle]");
+
+    RunOutcome outcome = Simulation.runScenario(context, RunListener.NONE, FaultPolicy.NONE, false);
+
+    assertThat(outcome.violation().message()).contains("snapshot chunks are unanswered");
+  }
+
   private static void repeatChunk(NodeEnvironment environment) {
     sendChunk(environment);
     environment.getProtocolExecutor().schedule(() -> repeatChunk(environment), 100);
