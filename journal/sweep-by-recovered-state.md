@@ -148,13 +148,16 @@ A defect in the node's memory needs other branches, other calls or other files, 
 Below `LOG` the harness cannot see every promise. There the key also has the branches of the first recovery, which decide how the node makes them, and the last crash of each key in a run is chosen.
 Every distinct second crash is still run for a host of several groups, and after a first recovery that differed from the recovery alone.
 
-Runs and CPU seconds, each measured once on four shared cores. SOFAJRaft ran only the profile `cut-before-joint`, with every finding muted, which gives the second pass of a gate.
+Runs and CPU seconds, measured on four shared cores. SOFAJRaft ran only the profile `cut-before-joint`, with every finding muted, which gives the second pass of a gate.
 
 | Second crashes in the second pass | Bundled library, seed 5, JDK 17 | SOFAJRaft, seed 1, JDK 25 |
 |---|---|---|
 | One for each state and files, with the false passes | 3,469 in 27 s | 2,828 in 109 s |
 | Every distinct one | 41,911 in 197 s, under more load | About 67,000, a third of the estimate above |
-| **One for each path** | 5,180 in 32 s | 9,083 in 254 s |
+| **One for each path** | 5,180 in 32 s | 8,882 in 223 s, and in 285 s beside a build |
+
+A first version had 9,083 and 9,158 runs of SOFAJRaft with three and four threads, because a lazily initialized static field of a shared class added branches to some recovery.
+A recovery with new branches is now repeated, and both thread counts give 8,882. Other mutable static state could still change the count.
 
 With `audit_percent: 0`, both mutants that forget their segments are rejected with the seeds 1, 2 and 5. The full second pass of Ratis and Kafka was not measured.
 

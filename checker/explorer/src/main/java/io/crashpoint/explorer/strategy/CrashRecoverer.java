@@ -186,7 +186,10 @@ final class CrashRecoverer {
             /* capturePoints= */ true);
     // No lost effect names damage, so each damaged disk counts as a state of its own.
     long damageHash = image.isDamaged() ? hashFiles(image) : 0;
-    long branchHash = recordsBranches ? hashBranches(crash, image) : 0;
+    long branchHash =
+        recordsBranches
+            ? sharedRecoveries.computeWarmBranchHash(() -> hashBranches(crash, image))
+            : 0;
     RecoveredState state = recovery.state();
     if (state == null) {
       Event.Failed failure = Objects.requireNonNull(recovery.failure());

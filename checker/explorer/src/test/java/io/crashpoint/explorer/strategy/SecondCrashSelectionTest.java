@@ -40,9 +40,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -241,6 +243,15 @@ class SecondCrashSelectionTest {
     assertThat(selected)
         .map(candidate -> candidate.fault().address())
         .containsExactly(points.get(0).address(), points.get(2).address());
+  }
+
+  @Test
+  void branchHashOmitsALazyInitialization() {
+    SharedRecoveries shared = new SharedRecoveries();
+    PrimitiveIterator.OfLong hashes = LongStream.of(1, 2, 2).iterator();
+
+    assertThat(shared.computeWarmBranchHash(hashes::nextLong)).isEqualTo(2);
+    assertThat(shared.computeWarmBranchHash(hashes::nextLong)).isEqualTo(2);
   }
 
   /** Returns a kill with the last point's disk, whose log ends with {@code byteCount} zeros. */
