@@ -337,6 +337,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A newer PostgreSQL client package made every member discard its data](intact-store-moved-aside-as-damaged.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupt closed a channel only with simulated threads](interrupt-bug-passes.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [An interrupt did not end a virtual thread's socket call](interrupt-does-not-end-virtual-thread-socket-read.md) | fixed | `SocketInterceptionTest.interruptOfVirtualThreadClosesItsSocket` |
+| [An interrupt left the socket of a channel with a cancelled key open](interrupt-leaves-registered-socket-open.md) | fixed | `RealSocketComparisonTest`, with `SelectorPrograms.interruptBlockedChannelWithCancelledKey` |
 | [Each interrupted `fleet backup` left a partial copy](interrupted-backup-leaves-draft.md) | fixed | `AtomicFilesTest` |
 | [A clone that was interrupted after its control file blocked the election](interrupted-clone-blocks-election.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [An interrupted cluster creation cannot be repeated](interrupted-cluster-creation-blocks-directory.md) | fixed | `ClusterDirectoryTest.repeatsInterruptedCreationWithNewPeerKey`, `neverDeletesNodeThatHasRun` |
@@ -352,6 +353,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [Only the first line of `JAVA_OPTS` reached the JVM](java-opts-after-first-line-dropped.md) | fixed | `FailureStatusIT.everyLineOfJavaOptsReachesTheJvm` |
 | [`javac` failed with the library's jar on the class path](javac-fails-against-raft-jar.md) | fixed | `ClassPathTest.javacFindsNoSourcesOfTheLibrary` |
 | [A run opened real TCP connections through the JDK](jdk-opens-real-connections.md) | fixed | `JdkLeakTest.reportsEscape` |
+| [A repeated voter change got 200 from a deposed leader](joined-voter-change-returns-stale-voters.md) | fixed | `InterruptedVoterChangeIT.isolatedLeaderDoesNotJoinPendingChange` |
 | [A joint change before the leader's first commit was reported as unsafe](joint-change-before-own-term-commit.md) | fixed | `ModelSearchTest.keepsThePromisesWithAJointChangeBeforeTheFirstCommit` |
 | [JUnit treated a workload as a dependency](junit-disables-workload-assertions.md) | fixed | `ClassPathBundleTest.treatsWorkloadsResourcesAndVariedAdaptersLikeTheAdapter` |
 | [JUnit passed without the user's workload](junit-drops-workload.md) | fixed | `ClassPathBundleTest.findsAWorkloadThatOnlyTheLoaderOfTheTestSees`, `CheckedInputsIT.aCopyOfTheLibraryOnTheModulePathIsNotChecked` |
@@ -478,6 +480,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finding had another trace on another JDK if a message held a float](number-digits-depend-on-the-jdk.md) | fixed | `JdkLeakTest.numberHasTheSameDigitsOnEveryJdk` |
 | [A client of 0.3.0 got a decoder error from an upgraded coordinator](old-client-gets-decoder-error.md) | fixed | `CoordinatorTest.sendsNoStatusToOtherBuild` |
 | [A gap weakened several rules until the next restart](old-gaps-weaken-rules.md) | fixed | `RuleInvarianceTest.keepsTheVerdictWithADistantGap` |
+| [A hard state older than the log hid missing entries from an export](old-hard-state-hides-missing-entries-from-export.md) | fixed | `DamagedExportTest.hardStateOfEarlierTermDoesNotHideTruncation` |
 | [Nodes share the static fields of an interface compiled before Java 8](old-interface-fields-are-shared.md) | fixed | `OldInterfaceTest` |
 | [A campaign on the Netty of ZooKeeper 3.6.2 ran out of heap](old-netty-retains-incarnations.md) | fixed | `KnownDependenciesTest.isolatesTheBootstrapOfNettyWithSimulatedSockets` |
 | [With `on_apply`, a node could use any voters since its last snapshot](on-apply-accepts-any-old-voters.md) | fixed | `ConfigurationOnApplyTest` |
@@ -575,7 +578,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A refused voter change removed a learner](refused-voter-change-removes-learner.md) | fixed | `InterruptedVoterChangeIT` |
 | [A rejected configuration makes the probes of its run violate](rejected-configuration-condemns-probes.md) | fixed | `ReadBackBelowLogTest.rejectedConfigurationDoesNotCondemnTheSavedCommandAtItsIndex` |
 | [The message of a `RejectedExecutionException` differed between equal runs](rejected-task-message-breaks-replay.md) | fixed | `JdkLeakTest.textOfALambdaHasNoAddressOrIdentityHashCode` |
-| [The manual said that releases 0.5.0 and 0.6.0 refuse each other](release-0-5-talks-to-this-release.md) | fixed | none; only the manual changed |
+| [The manual said that releases 0.5.0 and 0.6.0 refuse each other](release-0-5-talks-to-this-release.md) | fixed | `PeerReceiverTest.refusesHelloOfPreviousRelease` |
 | [The release's systemd units do not start, and its adapters have no sources](release-lacks-what-the-manual-cites.md) | fixed | `.ci/release` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
@@ -679,6 +682,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A workload that calls `setSerialFilter` no longer loaded](second-loader-cannot-set-serial-filter.md) | fixed | `WorkloadIT.passesWorkloadThatSetsSerialFilter` |
 | [A workload that registers an MBean or a URL handler factory does not load](second-loader-repeats-jvm-registration.md) | fixed | `WorkloadIT.passesWorkloadWithJvmWideRegistrations` |
 | [A workload that sets a factory for sockets, content handlers or JNDI does not load](second-loader-repeats-rare-factory.md) | fixed | `FactoryRegistrationTest` |
+| [A sweep's second pass takes hours on a large library](second-pass-takes-hours.md) | fixed | `SecondPassTest.firstCrashesShareTheRunsOfEqualSecondCrashes`, `SecondCrashSelectionTest.equalRepairsGetOneRunForEachSetOfBranches` |
 | [A second server on the same node directory wrote to it before it was refused](second-server-rewrites-markers.md) | fixed | `SharedNodeDirectoryIT` |
 | [A paused second coordinator on SQLite stops the fleet](second-sqlite-coordinator-stops-fleet.md) | fixed | `CoordinatorFaultIT.refusesSecondCoordinatorOnSqlite` |
 | [With two adapter jars, their names decided which target ran](second-target-in-bundle-is-ignored.md) | fixed | `TargetBundleTest.selectsTheTargetThatVariesTheOtherWhateverTheNamesOfTheirJars` |
