@@ -4,6 +4,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
+| [A host's stalled deletion is reported in a group that has no pending request](host-stall-names-another-group.md) | open | none yet |
 | [A finding had another trace on another JDK if a message held `java.version`](jdk-version-changes-the-trace.md) | open | `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug` |
 | [A fleet's late tasks have no deadline](late-fleet-tasks-miss-the-deadline.md) | open | `TaskDeadlineTest.lateTasksOfAFleetMissTheDeadlineBecauseOfOpenBug` |
 | [A finite loop that advances only in native memory is reported as endless](loop-in-native-memory-is-reported-as-endless.md) | open | `LongLoopTest.finiteLoopInCopiedMemoryIsHungBecauseOfOpenBug`; for the fixed part, `loopThatAdvancesInNativeMemoryIsInconclusive` |
