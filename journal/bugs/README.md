@@ -10,6 +10,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finite loop that advances only in native memory is reported as endless](loop-in-native-memory-is-reported-as-endless.md) | open | `LongLoopTest.finiteLoopInCopiedMemoryIsHungBecauseOfOpenBug`; for the fixed part, `loopThatAdvancesInNativeMemoryIsInconclusive` |
 | [Below claim level LOG, the loss of a leader's own empty entry is answered "correct"](lost-empty-entry-is-answered-correct-below-log-level.md) | open | `ReadBackBelowLogTest.lossOfALeadersOwnEmptyEntryIsCorrectBecauseOfOpenBug` |
 | [A stall's signature can name an exception that is not its cause](stall-names-an-incidental-exception.md) | open | `NodeThreadsTest.stallNamesAnIncidentalExceptionBecauseOfOpenBug` |
+| [An upgrade sweep loads the library again for each run of its second pass](upgrade-sweep-reloads-the-library.md) | open | none yet |
 | [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
