@@ -30,3 +30,8 @@ The others had five voters, 100,000 keys, and values of 300 KB or 1 MB.
 
 The night never reached the situation `install-keeps-suffix`. The machines were held for 260 core-hours, about twice the estimate,
 since `raft-server` ran three times and the night made a quarter more runs than it needed.
+
+## Second question
+
+`raft-server` failed once, and the Raft library's recovery and the sweep have changed since. **Do the same four campaigns pass on the later code, with new seeds?**
+The cluster is the same. One machine would need over four hours.
