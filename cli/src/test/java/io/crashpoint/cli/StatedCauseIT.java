@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,10 +73,6 @@ class StatedCauseIT {
   }
 
   private String replayScript(String mutant, String script) throws IOException {
-    return runReplay(mutant, script).output();
-  }
-
-  private Launcher.Result runReplay(String mutant, String script) throws IOException {
     Launcher launcher = new Launcher(directory);
     return launcher
         .runCommand(
@@ -83,21 +80,34 @@ class StatedCauseIT {
             launcher.writeFile("script.yaml", script),
             "--library",
             Launcher.buildMutant(mutant))
-        .assertStatus(1);
+        .assertStatus(1)
+        .output();
   }
 
   @Test
   void aLongRunNamesItsRuleBeforeItsCauseIsSought() throws IOException {
-    Launcher.Result result =
-        runReplay(
-            "ack-before-log-sync",
-            "clock: {election_timeout: 100ms, heartbeat_interval: 10ms}\ndisk: {latency: 5ms}\nsteps: [{wait: 1h}%s]"
-                .formatted(
-                    ", {write: 3}, {crash: {nodes: all, kind: power-loss, loss: all}}, {restart: all}"
-                        .repeat(8)));
+    Launcher launcher = new Launcher(directory);
+    launcher.writeFile(
+        "script.yaml",
+        "clock: {election_timeout: 100ms, heartbeat_interval: 10ms}\ndisk: {latency: 5ms}\nsteps: [{wait: 1h}%s]"
+            .formatted(
+                ", {write: 3}, {crash: {nodes: all, kind: power-loss, loss: all}}, {restart: all}"
+                    .repeat(8)));
 
-    assertThat(result.errors())
-        .contains("note: the run breaks durable-entry-lost; replaying it to find the cause");
+    // Both streams share one file descriptor, so their lines keep the order of the writes.
+    Launcher.Result result =
+        launcher.runProcess(
+            List.of(
+                "bash",
+                "-c",
+                "\"$0\" replay script.yaml --library \"$1\" 2>&1",
+                Launcher.ROOT.resolve("cli/src/main/bin/crashpoint").toString(),
+                Launcher.buildMutant("ack-before-log-sync").toString()));
+
+    assertThat(result.assertStatus(1).output())
+        .containsSubsequence(
+            "note: the run breaks durable-entry-lost; replaying it to find the cause",
+            "violation[durable-entry-lost]");
   }
 
   @Test
