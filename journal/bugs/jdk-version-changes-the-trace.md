@@ -17,3 +17,7 @@ A node reads the running JVM's version.
 Only in part. `user.name` and `os.version` are constants, and [the digits of numbers](number-digits-depend-on-the-jdk.md) are the same.
 
 `java.version` has a constant update number, so two updates of one release agree. It still differs between releases: libraries choose their code by it, and a false version would make them call what the JVM lacks or has removed.
+
+The last digits of a format such as `%.20f` or of a `DecimalFormat` also differ. The JDK computes them in classes that the sandbox does not rewrite.
+
+A finding file [records its JDK](finding-reads-as-fixed-on-another-jdk.md), so such a difference cannot make it read as fixed. A seed records none.

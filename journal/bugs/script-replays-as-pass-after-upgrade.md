@@ -16,8 +16,8 @@ Only a finding file made it try other timings.
 ## Fix
 
 `FindingRerun` also searches for a script. If the own run passes or misses a fault, it tries the seeds 1 to 100 with the same faults, and replays the first violation.
-A comment `# Expected: TEXT`, which the shipped scripts have had since 0.3.0, names the violation. Others are then ignored, so a fix is confirmed on a library
-with other bugs, and the search also moves the faults as for a finding file. Without it, a file with `scenario_seed` still makes one run:
+A comment `# Expected: TEXT`, which the shipped scripts have had since 0.3.0, names the violation. Others then [make the replay inconclusive](reworded-message-replays-as-pass.md),
+and the search also moves the faults as for a finding file. Without it, a file with `scenario_seed` still makes one run:
 [a recorded run must keep its campaign's verdict](retimed-finding-replays-as-pass.md).
 
 The five scripts show their bugs at the seeds 2 to 13. So do J3, J4, R8 and R11, which had become inconclusive, and S1 and S2 of 0.3.0 and 0.4.0.

@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -160,6 +161,28 @@ class MissingEvidenceIT {
     Path fixedLibrary = first.buildFailingRecovery(loop + ".toList().isEmpty()");
 
     createJobLauncher(42).runCommand("replay", file, "--library", fixedLibrary).assertStatus(0);
+  }
+
+  /** The library has its bug only on the JDK that the file names, which is not the running one. */
+  @Test
+  void aPassOnAnotherJdkIsNoFix() throws IOException {
+    int release = Runtime.version().feature();
+    String condition = "Runtime.version().feature() == ";
+    Launcher launcher = new Launcher(directory);
+    String file = recordFinding(launcher, condition + release);
+    launcher.writeFile(
+        "other-jdk.yaml",
+        Files.readString(directory.resolve(file))
+            .replaceFirst("(?m)^( +jdk: ).*", "$1" + (release + 1)));
+    Path library = launcher.buildFailingRecovery(condition + (release + 1));
+
+    assertThat(
+            launcher
+                .runCommand("replay", "other-jdk.yaml", "--library", library)
+                .assertStatus(3)
+                .output())
+        .contains("found on JDK " + (release + 1));
+    launcher.runCommand("replay", file, "--library", library).assertStatus(0);
   }
 
   private Launcher createJobLauncher(int jobNumber) {

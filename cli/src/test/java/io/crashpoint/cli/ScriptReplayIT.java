@@ -57,10 +57,11 @@ class ScriptReplayIT {
   }
 
   @Test
-  void scriptPassesIfOtherSeedsShowOnlyAnotherBug() throws IOException {
-    String script = "# Expected: damaged snapshot bytes\nseed: " + passingSeed + "\n" + STEPS;
+  void scriptIsInconclusiveIfOtherSeedsShowAnotherMessage() throws IOException {
+    String script = "# Expected: forgot its vote\nseed: " + passingSeed + "\n" + STEPS;
 
-    replayScript("jgroups-raft", script).assertStatus(0);
+    assertThat(replayScript("jgroups-raft", script).assertStatus(3).output())
+        .contains("may be its bug", "with no vote");
   }
 
   private static Launcher.Result replayScript(String target, String script) throws IOException {

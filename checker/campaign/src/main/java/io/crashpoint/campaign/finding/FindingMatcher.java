@@ -93,7 +93,8 @@ public final class FindingMatcher {
 
   Match matchCause(Violation violation, Cause cause) {
     if (script != null) {
-      return script.isMetBy(violation) ? Match.SAME : Match.UNRELATED;
+      // A script records only a part of a message, which a library or a release may reword.
+      return script.isMetBy(violation) ? Match.SAME : Match.UNKNOWN;
     }
     if (hasSignature()
         ? cause.signature().equals(header.get("signature"))

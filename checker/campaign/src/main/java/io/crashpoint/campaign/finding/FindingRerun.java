@@ -237,8 +237,16 @@ public final class FindingRerun {
     if (undecidedReason != null) {
       return Optional.of("with another timing " + undecidedReason);
     }
-    return Optional.ofNullable(similarId)
-        .map(id -> "another timing shows '" + getGroup(id).signature() + "', which may be its bug");
+    if (similarId == null) {
+      return Optional.empty();
+    }
+    FindingGroup similar = getGroup(similarId);
+    String doubt = "another timing shows '" + similar.signature() + "', which may be its bug";
+    return Optional.of(
+        script == null
+            ? doubt
+            : "%s, although its message lacks the expected text '%s': %s"
+                .formatted(doubt, script.message(), similar.violation().message()));
   }
 
   private Recurrence createRecurrence(String source) {

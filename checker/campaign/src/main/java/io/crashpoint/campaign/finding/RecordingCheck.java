@@ -42,6 +42,13 @@ public final class RecordingCheck {
           "the finding did not recur, but it was found with the system properties %s, which now are unset or have other values; pass the same -D options, or remove finding.%s from the file"
               .formatted(changedNames, Build.PROPERTIES_KEY));
     }
+    // A library can select its code by the JDK, also through reflection or a multi-release jar.
+    String recordedJdk = config.finding().getOrDefault(Build.JDK_KEY, Build.getJdkRelease());
+    if (!recordedJdk.equals(Build.getJdkRelease())) {
+      return Optional.of(
+          "the finding did not recur on JDK %s, but it was found on JDK %s; use that JDK, run 'crashpoint confirm' on a build with the bug, or remove finding.%s from the file"
+              .formatted(Build.getJdkRelease(), recordedJdk, Build.JDK_KEY));
+    }
     if (build.id().equals(config.finding().get("build"))) {
       return Optional.of(
           "the finding did not recur on the build on which it was found, so its file is edited or of another release, or a -D option is missing");
