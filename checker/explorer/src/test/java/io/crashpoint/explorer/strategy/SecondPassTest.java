@@ -121,6 +121,13 @@ class SecondPassTest {
     assertThat(Set.copyOf(runKeys)).isNotEmpty().hasSizeLessThan(runKeys.size());
   }
 
+  /** Each run of an upgrade has a view of its own. */
+  @Test
+  void viewsOfABuildShareItsInstrumentedCopy() {
+    assertThat(CORRECT.withTarget(CORRECT.getTarget()).getInstrumentedCopy())
+        .isSameAs(CORRECT.getInstrumentedCopy());
+  }
+
   /** Returns the distinct messages that the runs of both passes fail with. */
   private static List<String> listFailures(LoadedTarget target) {
     List<RunResult> results = new ArrayList<>();
