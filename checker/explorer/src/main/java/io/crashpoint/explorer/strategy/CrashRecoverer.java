@@ -34,8 +34,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -63,8 +65,7 @@ final class CrashRecoverer {
     }
 
     boolean matchesImage(DiskImage image) {
-      return OptionalTrial.runTrial(() -> image.matchesAttributes(getRecovery().readSet()))
-          .orElse(false);
+      return runTrial(() -> image.matchesAttributes(getRecovery().readSet())).orElse(false);
     }
   }
 
@@ -75,6 +76,7 @@ final class CrashRecoverer {
   private final Map<NodeDisk, List<Variant>> variantsByDisk = new HashMap<>();
   private long recoveryCount;
   private boolean recordsBranches;
+  private @Nullable OutOfMemoryError memoryError;
 
   /**
    * {@code runHash} identifies the run, which is the scope of a disk's fingerprint. {@code
@@ -94,6 +96,19 @@ final class CrashRecoverer {
   /** Gives each recovery its {@link Recovery#branchHash}. It must precede the first recovery. */
   void enableBranchRecording() {
     recordsBranches = true;
+  }
+
+  /** Like {@link OptionalTrial#runTrial}, but keeps the {@link #getMemoryError memory error}. */
+  <T> Optional<T> runTrial(Supplier<T> trial) {
+    return OptionalTrial.runTrial(
+        () -> {
+          try {
+            return trial.get();
+          } catch (OutOfMemoryError error) {
+            memoryError = error;
+            throw error;
+          }
+        });
   }
 
   /** Recovers an earlier disk of the same fingerprint, to learn which attributes matter. */
@@ -137,6 +152,16 @@ final class CrashRecoverer {
     return new RecoveredCrash(crash, recovery, symptomId, lostEffectHashes);
   }
 
+  /** Recovers a host of several groups, whose states no {@link Recovery} holds. */
+  IsolatedNode.Recovery recoverHost(ProbedCrash crash) {
+    return probeImage(crash, createImage(crash));
+  }
+
+  /** Returns the error of a recovery that exhausted the heap, or null. */
+  @Nullable OutOfMemoryError getMemoryError() {
+    return memoryError;
+  }
+
   long getRecoveryCount() {
     return recoveryCount;
   }
@@ -172,18 +197,21 @@ final class CrashRecoverer {
         () -> recoverImage(crash, image));
   }
 
-  private Recovery recoverImage(ProbedCrash crash, DiskImage image) {
+  private IsolatedNode.Recovery probeImage(ProbedCrash crash, DiskImage image) {
     recoveryCount++;
     probeListener.accept(crash);
     CapturedCrashPoint point = crash.crashPoint();
-    IsolatedNode.Recovery recovery =
-        IsolatedNode.probeRecovery(
-            point.nextSetup(),
-            point.address().node(),
-            image,
-            point.roles(),
-            point.time().addDowntime(crash.effect()),
-            /* capturePoints= */ true);
+    return IsolatedNode.probeRecovery(
+        point.nextSetup(),
+        point.address().node(),
+        image,
+        point.roles(),
+        point.time().addDowntime(crash.effect()),
+        /* capturePoints= */ true);
+  }
+
+  private Recovery recoverImage(ProbedCrash crash, DiskImage image) {
+    IsolatedNode.Recovery recovery = probeImage(crash, image);
     // No lost effect names damage, so each damaged disk counts as a state of its own.
     long damageHash = image.isDamaged() ? hashFiles(image) : 0;
     long branchHash =

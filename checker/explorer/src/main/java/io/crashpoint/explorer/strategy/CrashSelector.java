@@ -10,7 +10,6 @@ import io.crashpoint.trace.Digests;
 import io.crashpoint.trace.RecoveredState;
 import io.crashpoint.triage.probe.CapturedCrashPoint;
 import io.crashpoint.triage.probe.CrashContext;
-import io.crashpoint.triage.probe.OptionalTrial;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -136,7 +135,7 @@ final class CrashSelector {
     RecoveredCrash result =
         cost >= MAX_COST
             ? null
-            : OptionalTrial.runTrial(() -> recoverer.recoverCrash(crash, key)).orElse(null);
+            : recoverer.runTrial(() -> recoverer.recoverCrash(crash, key)).orElse(null);
     if (result == null) {
       return false;
     }

@@ -35,8 +35,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -364,6 +366,44 @@ class FirstCrashSelectionTest {
     assertThat(listing.verdict()).as(listing.message()).isEqualTo(Verdict.PASS);
     assertThat(listing.corpusCandidates())
         .anyMatch(candidate -> candidate.fault().address().role().equals("old"));
+  }
+
+  /** The heap is exhausted only during the selection of pass {@code failingPassIndex}. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lackOfMemoryInOnePassOmitsNoCrashSilently(int failingPassIndex) {
+    AtomicBoolean heapExhausted = new AtomicBoolean();
+    LoadedTarget target =
+        createTarget(
+            directory -> {},
+            directory -> {
+              if (heapExhausted.getAndSet(false)) {
+                throw new OutOfMemoryError("planted");
+              }
+            });
+    RunExecutor executor = createExecutor(target, CONFIG.formatted(false, 0));
+    List<Fault> faults = new ArrayList<>();
+    ArrayDeque<Long> classHashes = new ArrayDeque<>(List.of(0L));
+
+    for (int passIndex = 0; !classHashes.isEmpty(); passIndex++) {
+      heapExhausted.set(passIndex == failingPassIndex);
+      RunTask task = new RunTask(passIndex, Schedule.createFresh(0, 1), classHashes.remove());
+      RunResult listing = executor.executeRun(task, new SearchState());
+      if (listing.verdict() == Verdict.ERROR) {
+        assertThat(passIndex).isEqualTo(1);
+        assertThat(listing.message()).contains("out of memory");
+        return;
+      }
+      for (CorpusCandidate candidate : listing.corpusCandidates()) {
+        if (candidate.stateKey().equals(CorpusCandidate.FULL_AUDIT)) {
+          classHashes.add(CorpusCandidate.FULL_AUDIT.classHash());
+        } else {
+          faults.add(candidate.fault());
+        }
+      }
+    }
+
+    assertThat(faults).containsExactlyInAnyOrderElementsOf(listFaults(target, 100));
   }
 
   @ParameterizedTest
