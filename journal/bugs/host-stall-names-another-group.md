@@ -1,8 +1,8 @@
 # A host's stalled deletion is reported in a group that has no pending request
 
-- State: open
+- State: fixed
 - Found by: an independent model tester, in a campaign on Ratis with four groups
-- Test: none yet
+- Test: `SeveralGroupsTest.defectOfTheHostBreaksARuleInItsGroup`, whose row for this defect used to expect the wrong group, and `stallNamesTheOldestPendingRequest`
 
 ## Symptom
 
@@ -11,8 +11,10 @@ No step created, deleted or moved group-1. The violation is real, and only the g
 
 ## Cause
 
-`LivenessCheck.requireHostRequests` waits for the requests of all groups, and reports the stall in the group that is settling.
+`LivenessCheck.requireHostRequests` waited for the requests of all groups, and reported the stall in the group that is settling.
 
 ## Fix
 
-Not attempted. The stall belongs to the group for which `ConsensusGroup.hasPendingRequest` holds.
+The violation names the group with the oldest pending request. A first attempt took the lowest number, and in Ratis's run named a creation that waited behind the deletion.
+A model that has a running replica still judges the stall.
+The pending group's own model has no such replica, and would take the stall for a failed recovery.

@@ -19,4 +19,4 @@ A payload is opaque, so each chunk counted as `snapshot.chunk_bytes`, which is o
 That replaces its cap by the declared `maxChunkBytes`, and also holds for one message per small file. The budget charges at most 64 KiB for a chunk that the reads show to be smaller.
 The limit now waits for the backlog too.
 
-A snapshot that is sent from memory is no longer paced. The budget still charges its chunks by the setting, which matters only if they are about 400 times smaller.
+A snapshot that is sent from memory is no longer paced. The budget charged its chunks by the setting until [a later fix](small-chunks-from-memory-count-as-a-livelock.md).

@@ -70,7 +70,7 @@ class SeveralGroupsTest {
     "REUSES_DELETED_DATA, GROUP_RETURNED, group-1.1",
     "DELETES_NEIGHBOR, DURABLE_ENTRY_LOST, group-2",
     "MISROUTES_CALLS, UNSAVED_WRITE_ACKNOWLEDGED, group-2",
-    "NEVER_COMPLETES_DELETION, NO_PROGRESS, group-0",
+    "NEVER_COMPLETES_DELETION, NO_PROGRESS, group-1",
     "THROWS_WITHOUT_REPLICAS, CANNOT_RESTART, ''"
   })
   void defectOfTheHostBreaksARuleInItsGroup(
@@ -103,6 +103,18 @@ class SeveralGroupsTest {
           .as("call %d", call)
           .isEqualTo(Verdict.PASS);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "2, 1"})
+  void stallNamesTheOldestPendingRequest(int firstNumber, int secondNumber) {
+    String script =
+        "steps: [{write: 1}, {delete_group: {group: %d, wait: false}}, {delete_group: {group: %d, wait: false}}]"
+            .formatted(firstNumber, secondNumber);
+
+    RunOutcome outcome = runScenario(Defect.NEVER_COMPLETES_DELETION, script, RunListener.NONE);
+
+    assertThat(outcome.violation().groupName()).isEqualTo("group-" + firstNumber);
   }
 
   @Test

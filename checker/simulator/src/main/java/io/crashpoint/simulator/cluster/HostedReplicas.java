@@ -22,6 +22,7 @@ import io.crashpoint.target.GroupHost;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -50,6 +51,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     @Nullable GroupMember nextMember;
 
     boolean requestInFlight;
+    long requestNumber;
 
     Slot(GroupMember member) {
       this.member = member;
@@ -72,6 +74,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
   private @Nullable GroupMember violatingMember;
   private boolean stopping;
   private boolean replicaDeleted;
+  private long requestCount;
 
   /** Requests wait for the end of the host's recovery, which then runs as it does in a probe. */
   private boolean acceptingRequests;
@@ -154,6 +157,16 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
     return slots.stream().allMatch(Slot::isFinished);
   }
 
+  /** Returns the trace for the oldest pending request, which may block later ones, or null. */
+  @Nullable GroupTrace findPendingTrace() {
+    return slots.stream()
+        .filter(slot -> !slot.isFinished())
+        .min(Comparator.comparingLong(slot -> slot.requestNumber))
+        .map(slot -> slot.presence == Presence.ABSENT ? slot.nextMember : slot.member)
+        .map(member -> member.getGroup().getTrace())
+        .orElse(null);
+  }
+
   private void sendRequest(Slot slot) {
     HostProcess current = host;
     if (current == null
@@ -170,6 +183,7 @@ final class HostedReplicas implements NodeReplicas, HostProcess.Catalog {
       slot.presence = Presence.CREATING;
     }
     slot.requestInFlight = true;
+    slot.requestNumber = ++requestCount;
     boolean creation = slot.presence == Presence.CREATING;
     int number = slot.member.getGroup().getNumber();
     current.submitCall(

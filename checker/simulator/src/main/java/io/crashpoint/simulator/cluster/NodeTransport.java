@@ -47,7 +47,7 @@ final class NodeTransport implements DecodedStream.Owner {
     Incarnation incarnation = node.findIncarnation();
     ChunkMeter.Result chunk =
         message.kind() == Message.Kind.SNAPSHOT_CHUNK && incarnation != null
-            ? chunkMeter.measureChunk(incarnation.getDisk().takeReadByteCount())
+            ? chunkMeter.measureChunk(incarnation.getDisk().takeReadByteCount(), payload)
             : ChunkMeter.Result.UNKNOWN;
     if (!sender.getGroup().isDeleted()) {
       if (chunk == ChunkMeter.Result.OVERESTIMATED) {
@@ -115,6 +115,14 @@ final class NodeTransport implements DecodedStream.Owner {
   @Override
   public boolean isRecovering() {
     return node.isRecovering();
+  }
+
+  @Override
+  public void measureChunk(int receiver, long maxBytes) {
+    if (maxBytes <= chunkMeter.getMaxSmallChunkBytes()
+        && node.getMembers().get(0).findReplica() != null) {
+      recorder.getBudget().discountNextChunk(receiver);
+    }
   }
 
   @Override

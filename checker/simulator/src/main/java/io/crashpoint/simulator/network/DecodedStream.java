@@ -23,6 +23,9 @@ public final class DecodedStream implements StreamObserver {
 
     boolean isRecovering();
 
+    /** Precedes the event of a snapshot chunk for {@code receiver} of at most {@code maxBytes}. */
+    void measureChunk(int receiver, long maxBytes);
+
     void recordMessage(Event event);
 
     /** Ends the run with an error of the adapter. */
@@ -46,6 +49,9 @@ public final class DecodedStream implements StreamObserver {
   private long writtenByteCount;
   private long readByteCount;
 
+  /** The offset of the write that completed the previous snapshot chunk. */
+  private long chunkWriteOffset;
+
   DecodedStream(
       TcpTransport transport,
       Owner owner,
@@ -63,11 +69,17 @@ public final class DecodedStream implements StreamObserver {
 
   @Override
   public void observeWrite(byte[] bytes) {
-    runDecoder(current -> current.decodeWrite(bytes).forEach(this::recordSent));
+    runDecoder(
+        current -> current.decodeWrite(bytes).forEach(sent -> recordSent(sent, bytes.length)));
     writtenByteCount += bytes.length;
   }
 
-  private void recordSent(Message message) {
+  private void recordSent(Message message, int writeByteCount) {
+    if (message.kind() == Message.Kind.SNAPSHOT_CHUNK) {
+      // The write that completed the previous chunk may also hold a part of this one.
+      owner.measureChunk(remoteNode, writtenByteCount + writeByteCount - chunkWriteOffset);
+      chunkWriteOffset = writtenByteCount;
+    }
     long messageId = transport.registerMessage(node, remoteNode, message);
     unreadMessages.add(new UnreadMessage(writtenByteCount, messageId, message));
     owner.recordMessage(new Event.MessageSent(messageId, remoteNode, message));

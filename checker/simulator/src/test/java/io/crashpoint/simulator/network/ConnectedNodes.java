@@ -10,6 +10,7 @@ import io.crashpoint.sandbox.sockets.SimulatedSocket;
 import io.crashpoint.scenario.setting.FaultKind;
 import io.crashpoint.scenario.setting.Nodes;
 import io.crashpoint.scenario.step.FaultEffect;
+import io.crashpoint.scenario.step.Scenario;
 import io.crashpoint.scenario.step.Step;
 import io.crashpoint.simulator.cluster.Cluster;
 import io.crashpoint.simulator.cluster.ClusterNode;
@@ -52,9 +53,11 @@ abstract class ConnectedNodes {
   }
 
   void connectNodes(LoadedTarget target, String yaml) {
-    context =
-        RunContext.create(
-            target, FakeRuns.createScenario("steps: [settle]\n" + yaml), new PagePool(0));
+    connectNodes(target, FakeRuns.createScenario("steps: [settle]\n" + yaml));
+  }
+
+  void connectNodes(LoadedTarget target, Scenario scenario) {
+    context = RunContext.create(target, scenario, new PagePool(0));
     recorder = new Recorder(context, RunListener.NONE, FaultPolicy.NONE, false);
     cluster = new Cluster(context, recorder);
     group = cluster.addFirstGroup();

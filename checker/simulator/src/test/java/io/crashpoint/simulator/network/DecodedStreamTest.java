@@ -2,6 +2,10 @@ package io.crashpoint.simulator.network;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.scenario.setting.ClusterSettings;
+import io.crashpoint.scenario.step.Scenario;
+import io.crashpoint.simulator.fake.FakeRuns;
+import io.crashpoint.target.ForwardingTarget;
 import io.crashpoint.target.optional.StreamDecoder;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
@@ -50,6 +54,32 @@ class DecodedStreamTest extends ConnectedNodes {
     assertThat(connect).isCompleted();
   }
 
+  /** The setting allows 16 MB in one chunk, for which the budget would charge 32,000 units. */
+  @Test
+  void smallChunkIsNotChargedByTheSetting() {
+    Message chunk = new Message(Message.Kind.SNAPSHOT_CHUNK, 1, 1, 1, false);
+    ForwardingTarget target =
+        new ForwardingTarget(TARGET.getTarget()) {
+          @Override
+          public StreamDecoder.Factory getStreamDecoders() {
+            return (serverPort, isClient) -> bytes -> List.of(chunk);
+          }
+        };
+    Scenario small = FakeRuns.createScenario("steps: [settle]");
+    connectNodes(
+        TARGET.withTarget(target),
+        small.withSettings(
+            small
+                .settings()
+                .withValue(ClusterSettings.SNAPSHOT_BYTES, 16_000_000L)
+                .withValue(ClusterSettings.SNAPSHOT_CHUNK_BYTES, 16_000_000L)));
+    long initialWork = context.queue().getWork();
+
+    assertThat(writeBytes(nodeA, client, new byte[1_000])).isCompleted();
+
+    assertThat(context.queue().getWork() - initialWork).isLessThan(1_000);
+  }
+
   private void decodeLines(List<Event> events, BooleanSupplier recovering) {
     DecodedStream.Owner owner =
         new DecodedStream.Owner() {
@@ -65,6 +95,9 @@ class DecodedStreamTest extends ConnectedNodes {
           public boolean isRecovering() {
             return recovering.getAsBoolean();
           }
+
+          @Override
+          public void measureChunk(int receiver, long maxBytes) {}
 
           @Override
           public void recordMessage(Event event) {

@@ -22,10 +22,13 @@ import io.crashpoint.target.Target;
 import io.crashpoint.target.TargetNode;
 import io.crashpoint.trace.Event;
 import io.crashpoint.trace.Message;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -130,6 +133,13 @@ class TransferPacerTest {
     assertThat(runTransfer(/* readBytes= */ 0, 1_000).verdict()).isEqualTo(Verdict.PASS);
   }
 
+  @Test
+  void longTransferFromMemoryInSmallChunksIsNoLivelock() {
+    RunOutcome outcome = runTransfer(/* readBytes= */ 0, 16_000);
+
+    assertThat(outcome.verdict()).as(outcome.message()).isEqualTo(Verdict.PASS);
+  }
+
   /** A refuses writes until B has received {@code chunkCount} chunks, one after another. */
   private static RunOutcome runTransfer(int readBytes, int chunkCount) {
     AtomicInteger remainingCount = new AtomicInteger(chunkCount);
@@ -211,6 +221,32 @@ class TransferPacerTest {
     RunOutcome outcome = Simulation.runScenario(context, RunListener.NONE, FaultPolicy.NONE, false);
 
     assertThat(outcome.violation().message()).contains("snapshot chunks are unanswered");
+  }
+
+  /** Each chunk is a copy of the state, which a sender may keep until its timeout. */
+  @Test
+  void repeatedCopiesFromMemoryAreNotPacedBecauseOfOpenBug() {
+    ChunkMeter meter = new ChunkMeter(createContext());
+
+    // The right result is COVERED, which the pacer counts.
+    assertThat(meter.measureChunk(/* readBytes= */ 0, new byte[SNAPSHOT_BYTES]))
+        .isEqualTo(ChunkMeter.Result.UNKNOWN);
+  }
+
+  @Test
+  void onlyAPayloadThatIsKnownToBeSmallIsOverestimated() {
+    record Chunk(long offset, Object data) {}
+    byte[] state = new byte[SNAPSHOT_BYTES];
+    Object[] cycle = new Object[1];
+    cycle[0] = cycle;
+    ChunkMeter meter = new ChunkMeter(createContext());
+
+    assertThat(List.of(new byte[1_000], ByteBuffer.wrap(state, 0, 1_000), List.of("key", 1)))
+        .extracting(data -> meter.measureChunk(/* readBytes= */ 0, new Chunk(0, data)))
+        .containsOnly(ChunkMeter.Result.OVERESTIMATED);
+    assertThat(List.of(state, List.of(state), cycle, new ByteArrayInputStream(state)))
+        .extracting(data -> meter.measureChunk(/* readBytes= */ 0, new Chunk(0, data)))
+        .containsOnly(ChunkMeter.Result.UNKNOWN);
   }
 
   private static void repeatChunk(NodeEnvironment environment) {
