@@ -20,7 +20,7 @@ Ids such as R22 are those of [the lists of bugs](../docs/findings.md).
 | [Two stalls of ZooKeeper](zookeeper.md#reading-the-findings) | Seed 8, for 1,832 and for 5,000 runs | One stall that names `readLength` is **Z11**, and two without a mechanism are Z12 and Z13. Another that names `readLength` is **undecided**: one of four voters stays in `lookForLeader`, with live connections to the three that serve. No finding named `initiateConnection` |
 | ZooKeeper's `wrong-apply` that did not replay | The first of those campaigns | **Gone.** All 52 findings replayed to their digests. The one with that signature is Z17. It names a healthy node, since the faulty one applied first |
 | Berkeley DB JE's two replay errors | Nothing; its adapter is not in the repository | **Not repeated** |
-| ZooKeeper's inconclusive run in `QuorumPeer.run` | Seed 8, 5,000 runs, 3,336 CPU seconds | **Gone**: no inconclusive run and no error. The check `runs` is still inconclusive, for a probe's further violation that no run reported |
+| ZooKeeper's inconclusive run in `QuorumPeer.run` | Seed 8, 5,000 runs, 3,336 CPU seconds | **Gone**: no inconclusive run and no error. The check `runs` is still inconclusive, for [a probe's further violation](#probes-that-no-run-confirms) that no run reported |
 | Two refuted probes on older ZooKeeper releases | 216 runs on 3.7.0 | **Undecided.** None was refuted, but the old rate was 2 in 2,200. Two findings became errors at the time limit, on one core. One of them, a livelock, replays in 129 CPU seconds |
 | [Two runs on gRPC that spun](simulated-tcp.md) | `ratis-grpc`, 303 runs in 752 CPU seconds | **Not seen**: every run was decided, and all 43 findings replayed to their digests. One spin of the state machine's thread is explained below. [Some runs of a night](third-night.md#what-stands-in-the-way) still take minutes |
 | [Another trace in a cold JVM](bugs/cold-jvm-gave-another-trace.md) | 32 runs of SOFAJRaft in each of eight JVMs, seven with four threads | **Not seen**: all digests were equal. That proves no cure |
@@ -28,6 +28,17 @@ Ids such as R22 are those of [the lists of bugs](../docs/findings.md).
 | [A gate on Ratis that did not end](merge-gate.md) | A fix of R2, 200 runs, four cores, no history | **Gone.** It ended after 600 s and 1,844 CPU seconds, with status 3: 48 findings pre-existing, 2 undecided, none blamed. [Ratis has a score](day.md#the-blind-score), and [times on 32 cores](gate-critical-path.md#on-32-cores) |
 | [14 GB with `-Xmx5g`](several-groups.md#memory) | Ratis with four groups, six threads, that heap; 1,204 runs, against 1,968 then | **Gone.** The campaign's JVM had at most 4.6 GiB, in samples 10 s apart |
 | Errors with groups or a RocksDB state, and inconclusive runs of correct examples | Those campaigns, and 1,500 runs of each of the four corrected workloads | **Not seen**: no error and no inconclusive run. The record of a further broken promise does not name it, so that was not repeated |
+
+## Probes that no run confirms
+
+Seed 8 on ZooKeeper was repeated for about 1,800 runs, with a log of each confirmation. The cluster confirmed 851 violations of probes, and four stayed deferred.
+All four are Z5: the node has a voter change in its log, and recovers the older voters. That is wrong only once the change is saved, which in the probed run happened after the crash point.
+
+Three were traced. In each, the other nodes did not save the change while the crashed node was down, even for 16 election timeouts, so its recovery broke no rule.
+A deferred violation is cleared only by a confirmed one with the same symptom and crash context, and Z5 has many contexts.
+
+That is the [intended deferral](bugs/probe-is-judged-by-later-history.md), and no fault of the probe. Nothing was changed: dropping such a probe could pass a library with this bug,
+and clearing it by its symptom [lets another bug clear it](bugs/symptom-clears-deferred-lost-entry.md). The campaign on 3.7.0 was not repeated.
 
 ## New bugs of Ratis
 
@@ -44,5 +55,5 @@ Each was traced in one run of 3.3.1.
 
 ## Faults of the reports
 
-- A host's stalled removal was reported in a group without a pending request, in both such findings. `requireHostRequests` names the group that is settling.
+- A host's stalled removal was reported in a group without a pending request, in both such findings. That is [fixed](bugs/host-stall-names-another-group.md).
 - One run of R22 had another signature, without the exception. Its close came 0.3 s after that exception, probably too late for `RecentExceptions`.

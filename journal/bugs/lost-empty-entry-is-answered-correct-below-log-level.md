@@ -15,5 +15,17 @@ No request precedes such an entry, so the trace equals that of a library that ha
 
 ## Fix
 
-None in the model, where only "unknown" for every recovery of a leader, and of every node below `MESSAGES`, would cover it.
+None can tell the two cases apart. `ReadBackBelowLogTest.onlyClaimsOfLevelLogShowTheLossOfAnEmptyEntry` has two traces that differ only in `EntryAppended` and `LogDurable`, which no lower level reports.
+For one recovered state, `LOG` answers "correct" in one and "incorrect" in the other. The disk is no evidence either, since a notice can precede the write.
+
+So only "unknown" for every recovery of a leader, and of every node with an input below `MESSAGES`, would cover it. That was tried, and left out because it gives up nearly every decided answer below `MESSAGES`.
+The table counts the answers "correct" for the data of the good library's 1,983 recoveries in `examples/retained-voter.yaml`, with seed 1.
+
+| Level | Now | With that rule |
+|---|---|---|
+| `MESSAGES` | 1,304 | 956, and none of a leader |
+| `VOTERS` | 1,040 | 36 |
+| `LEADERS` | 984 | 36 |
+| `STATE_MACHINE` | 536 | 36 |
+
 A sweep answers "unknown" if a process kill at the same call keeps the entry. That leaves a notice that precedes the write, and the answers in the text of a violation.

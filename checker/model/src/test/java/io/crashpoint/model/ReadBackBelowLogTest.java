@@ -227,6 +227,29 @@ class ReadBackBelowLogTest {
         .isEqualTo(Answer.CORRECT);
   }
 
+  /** So a lower level can avoid the wrong answer only if it decides no recovery of a leader. */
+  @Test
+  void onlyClaimsOfLevelLogShowTheLossOfAnEmptyEntry() {
+    Script intact = Script.createCluster().crashNode(A).startNode(A);
+    Script lossy = Script.createCluster().proposeConfiguration(A, null).syncLog(A);
+    lossy.crashNode(A).startNode(A);
+    RecoveredState state = new Recovery(new Script(lossy).recoverNode(A, 1), A).createState();
+
+    assertThat(listEventsBelowLog(lossy)).isEqualTo(listEventsBelowLog(intact));
+    assertThat(checkRecoveryAtLevel(intact, ClaimLevel.LOG, A, state).data())
+        .isEqualTo(Answer.CORRECT);
+    assertThat(checkRecoveryAtLevel(lossy, ClaimLevel.LOG, A, state).data())
+        .isEqualTo(Answer.INCORRECT);
+  }
+
+  private static List<String> listEventsBelowLog(Script script) {
+    return script.records.stream()
+        .filter(record -> !(record.event() instanceof Event.EntryAppended))
+        .filter(record -> !(record.event() instanceof Event.LogDurable))
+        .map(record -> record.node() + " " + record.event())
+        .toList();
+  }
+
   @Test
   void rejectedConfigurationDoesNotCondemnTheSavedCommandAtItsIndex() {
     RecoveryObligation beforeRejection = validator.captureObligation(B);
