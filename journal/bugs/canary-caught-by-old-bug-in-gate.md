@@ -18,3 +18,5 @@ A finding counts only if the [gate's own rule](../merge-gate.md) blames the cana
 That costs one shrinking and at least 16 batches of variants, on one thread.
 
 A first fix accepted any finding that the baseline, a replay and four batches did not show on the old build. A rare old bug passed that test.
+
+A canary that fails one start in 900 is therefore not caught, although the old build is correct. That is true of the gate: with the same jar as its library, it finds the bug in 1,000 runs and leaves it `undecided`.

@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent model tester
-- Test: `RunIndependenceTest.preemptionResumesAfterAListingOfProperties`
+- Test: `RunIndependenceTest.preemptionResumesAfterAListingOfProperties`, `preemptionResumesAfterAnUnfinishedListingOfProperties`
 
 ## Symptom
 
@@ -14,5 +14,9 @@ To make a trace [independent of unrelated options](unrelated-option-changes-the-
 
 ## Fix
 
-The iterators of the properties turn it off, and on again at their end. After a loop that ends early, it stays off until the next event or wait.
-A loop over the library's own copy has preemption points again, so an unrelated option can change that trace.
+The iterators of the properties count the points of each iteration, and omit only as many as an earlier iteration has had. So a whole loop has the points of its longest iteration.
+After a `break` or a stream's early match, only the rest of that count is omitted. It is 0 unless an earlier iteration had more points than the last.
+This changes ZooKeeper's traces. The digest of 30 of its runs with random preemption is the same with three unrelated options.
+
+A first fix turned preemption off until the iterator's end, and so until the next event or wait after a loop that ended early.
+A [loop over the library's own copy](copied-properties-change-the-trace.md) still depends on unrelated options.

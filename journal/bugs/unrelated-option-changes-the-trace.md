@@ -14,6 +14,6 @@ ZooKeeper iterates over the system properties, and passes a preemption point for
 
 ## Fix
 
-A thread has no preemption points [while it iterates](listing-of-properties-hides-races.md) over the properties.
+A loop over the properties has only the preemption points of [its longest iteration](listing-of-properties-hides-races.md).
 
 Listing only the options whose names are in the target's jars was rejected by argument: a library that composes its names would silently lose its configuration.

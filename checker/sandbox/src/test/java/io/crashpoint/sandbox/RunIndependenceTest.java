@@ -74,6 +74,34 @@ class RunIndependenceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"loop", "stream"})
+  void preemptionResumesAfterAnUnfinishedListingOfProperties(String kind) throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      createObservedNode()
+          .callMethod(target, "GlobalStateLibrary.lockAfterUnfinishedListing", kind);
+
+      assertThat(observations).anyMatch(site -> site.toString().contains("takeLock"));
+    }
+  }
+
+  /** See journal/bugs/copied-properties-change-the-trace.md. */
+  @Test
+  void unrelatedPropertyAddsPointsToALoopOverACopyBecauseOfOpenBug() throws Throwable {
+    try (LoadedTarget target = loadTarget()) {
+      createObservedNode().callMethod(target, "GlobalStateLibrary.visitCopiedProperties");
+      int pointCount = observations.size();
+      observations.clear();
+      FixtureBundle.callMethod(target, "GlobalStateLibrary.setUnrelatedProperty");
+
+      createObservedNode().callMethod(target, "GlobalStateLibrary.visitCopiedProperties");
+
+      assertThat(observations).hasSizeGreaterThan(pointCount);
+    } finally {
+      System.clearProperty("unrelated.option");
+    }
+  }
+
   private FixtureNode createObservedNode() {
     FixtureNode node = new FixtureNode(1);
     node.getScheduler()

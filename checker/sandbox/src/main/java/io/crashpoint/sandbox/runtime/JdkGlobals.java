@@ -18,6 +18,25 @@ import org.jspecify.annotations.Nullable;
  * its own instance, and each run of any other target.
  */
 public final class JdkGlobals {
+  /**
+   * Omits the preemption points that an earlier iteration has had too. A loop then has those of its
+   * longest iteration, whatever the number of {@code -D} options, and they resume after a break.
+   */
+  public static final class PropertyLoop {
+    private long pointCount;
+    private long maxPointCount;
+
+    void startIteration() {
+      maxPointCount = Math.max(maxPointCount, pointCount);
+      pointCount = 0;
+    }
+
+    /** Counts a preemption point, and returns whether it is offered. */
+    public boolean admitPoint() {
+      return ++pointCount > maxPointCount;
+    }
+  }
+
   /** Null until the target changes a system property, or asks for all of them. */
   @Nullable Properties properties;
 
@@ -31,11 +50,10 @@ public final class JdkGlobals {
   @Nullable JdkGlobals callerGlobals;
 
   /**
-   * Whether the running thread is in an iteration over the properties. It then has no preemption
-   * points, whose number would depend on unrelated {@code -D} options. An event or a suspension
-   * also clears this, because a loop may end before its iterator does.
+   * The loop over the properties that the running thread may be in. An event or a suspension clears
+   * this.
    */
-  public boolean hasListedProperties;
+  public @Nullable PropertyLoop propertyLoop;
 
   /** The name of the only thread of a target without threads. */
   String threadName = "main";

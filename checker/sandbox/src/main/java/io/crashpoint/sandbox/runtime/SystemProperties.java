@@ -155,13 +155,15 @@ public final class SystemProperties {
     };
   }
 
-  /** Keeps {@link JdkGlobals#hasListedProperties} set until {@code iterator} is exhausted. */
+  /** Keeps {@link JdkGlobals#propertyLoop} set until {@code iterator} is exhausted. */
   private static <T> Iterator<T> wrapIterator(Iterator<T> iterator) {
+    JdkGlobals.PropertyLoop loop = new JdkGlobals.PropertyLoop();
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
         boolean hasNext = iterator.hasNext();
-        JdkGlobals.getCurrent().hasListedProperties = hasNext;
+        loop.startIteration();
+        JdkGlobals.getCurrent().propertyLoop = hasNext ? loop : null;
         return hasNext;
       }
 
