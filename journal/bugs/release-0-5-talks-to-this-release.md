@@ -2,7 +2,7 @@
 
 - State: fixed
 - Found by: an independent tester of the Raft library
-- Test: `PeerReceiverTest.refusesHelloOfPreviousRelease`
+- Test: `PeerReceiverTest.refusesHelloOfPreviousRelease`, `MixedCopyExportTest.startConvertsDirectoryOfPreviousReleaseToVersionThree`
 
 ## Symptom
 
@@ -17,4 +17,5 @@ The sentence was written when every release had raised a message and a file vers
 The peer protocol has version 4, so servers and coordinators of the two releases refuse each other. The upgrade procedure is unchanged.
 A first change had only corrected the manual.
 
-Release 0.5.0 still opens a directory of 0.6.0, and the manual says so. Refusing that would need a new version of a file whose content has not changed.
+The hard state has version 3, so release 0.5.0 refuses a directory that 0.6.0 has written.
+Before that, its `cluster export` ignored `missing-entries`, and so saved an incomplete copy without a warning.

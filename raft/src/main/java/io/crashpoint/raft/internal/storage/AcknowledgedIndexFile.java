@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * last batch from a torn write. The file has two slots, each at the start of its own block:
  *
  * <pre>
- * magic, version, index, checksum
+ * magic, version, index, term, checksum
  * </pre>
  *
  * <p>The index is raised in place, in alternating slots, and only while the log has no unsynced
@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * log that ends with a complete batch beyond the other slot lacks nothing, and no crash leaves any
  * other log.
  *
- * <p>A file of version 1 has one slot. The first save replaces it.
+ * <p>The term is that of the entry at the index. Only an export reads it: in a copy of a running
+ * node, no other file bounds the terms of the entries that the copied log lacks.
+ *
+ * <p>A file of version 1 has one slot, and versions 1 and 2 have no term. The first save replaces
+ * them.
  */
 final class AcknowledgedIndexFile {
   /** There is no file, as in a directory of a release before 0.4.0, or one marked as lost. */
@@ -34,11 +38,16 @@ final class AcknowledgedIndexFile {
   /** A slot is torn or damaged. */
   static final long UNREADABLE = -2;
 
+  /** The slot is of an earlier version, or a truncation has lowered its index. */
+  static final long UNKNOWN_TERM = -1;
+
   static final String FILE_NAME = "acknowledged-index";
   private static final int MAGIC = 0x43504149;
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
+  private static final int INDEX_ONLY_VERSION = 2;
   private static final int SINGLE_SLOT_VERSION = 1;
-  private static final int SLOT_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int INDEX_ONLY_SLOT_BYTES = 3 * Integer.BYTES + Long.BYTES;
+  private static final int SLOT_BYTES = INDEX_ONLY_SLOT_BYTES + Long.BYTES;
   private static final int BLOCK_BYTES = 4096;
   private static final int FILE_BYTES = BLOCK_BYTES + SLOT_BYTES;
 
@@ -47,6 +56,9 @@ final class AcknowledgedIndexFile {
   private final Path directory;
   private final Path path;
   private long intactIndex = ABSENT;
+  private long savedTerm = UNKNOWN_TERM;
+  private long logEndIndex;
+  private long logEndTerm = UNKNOWN_TERM;
   private boolean writableInPlace;
   private boolean slotsEqual;
   private int nextSlotOffset;
@@ -67,17 +79,18 @@ final class AcknowledgedIndexFile {
     }
     byte[] bytes = Files.readAllBytes(path);
     writableInPlace = bytes.length == FILE_BYTES;
-    if (!writableInPlace) {
+    if (!writableInPlace && bytes.length != BLOCK_BYTES + INDEX_ONLY_SLOT_BYTES) {
       boolean singleSlot =
-          bytes.length == SLOT_BYTES
+          bytes.length == INDEX_ONLY_SLOT_BYTES
               && ByteBuffer.wrap(bytes).getInt(Integer.BYTES) == SINGLE_SLOT_VERSION;
       intactIndex = singleSlot ? decodeSlot(bytes, 0, SINGLE_SLOT_VERSION) : UNREADABLE;
       return intactIndex;
     }
-    long firstIndex = decodeSlot(bytes, 0, VERSION);
-    long secondIndex = decodeSlot(bytes, BLOCK_BYTES, VERSION);
+    int version = writableInPlace ? VERSION : INDEX_ONLY_VERSION;
+    long firstIndex = decodeSlot(bytes, 0, version);
+    long secondIndex = decodeSlot(bytes, BLOCK_BYTES, version);
     intactIndex = Math.max(firstIndex, secondIndex);
-    slotsEqual = firstIndex == secondIndex;
+    slotsEqual = writableInPlace && firstIndex == secondIndex;
     long newestIndex = Math.min(firstIndex, secondIndex) == UNREADABLE ? UNREADABLE : intactIndex;
     // The sync of the newest slot may have failed, so only the other one is certainly on disk.
     nextSlotOffset = firstIndex == newestIndex ? 0 : BLOCK_BYTES;
@@ -92,21 +105,37 @@ final class AcknowledgedIndexFile {
     return intactIndex;
   }
 
+  /** Returns the highest term that {@link #readIndex} found, or {@link #UNKNOWN_TERM}. */
+  long getSavedTerm() {
+    return savedTerm;
+  }
+
+  /** A later save of {@code index} records {@code term} with it. */
+  void setLogEnd(long index, long term) {
+    logEndIndex = index;
+    logEndTerm = term;
+  }
+
   boolean isInBothSlots(long index) {
     return slotsEqual && intactIndex == index;
   }
 
   private long decodeSlot(byte[] fileBytes, int offset, int version)
       throws CorruptStorageException {
-    byte[] bytes = Arrays.copyOfRange(fileBytes, offset, offset + SLOT_BYTES);
+    int slotBytes = version == VERSION ? SLOT_BYTES : INDEX_ONLY_SLOT_BYTES;
+    byte[] bytes = Arrays.copyOfRange(fileBytes, offset, offset + slotBytes);
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    int checksumOffset = SLOT_BYTES - Integer.BYTES;
+    int checksumOffset = slotBytes - Integer.BYTES;
     if (buffer.getInt(checksumOffset) != Encoding.computeChecksum(bytes, 0, checksumOffset)) {
       return UNREADABLE;
     }
     try {
       Encoding.verifyFormat(buffer, MAGIC, version);
-      return Encoding.getCounter(buffer);
+      long index = Encoding.getCounter(buffer);
+      if (version == VERSION) {
+        savedTerm = Math.max(savedTerm, buffer.getLong());
+      }
+      return index;
     } catch (IllegalArgumentException e) {
       throw new CorruptStorageException(path, e);
     }
@@ -149,9 +178,10 @@ final class AcknowledgedIndexFile {
         file::syncContent, file::renameToTarget, () -> StorageFiles.syncDirectory(directory));
   }
 
-  private static ByteBuffer encodeIndex(long index) {
+  private ByteBuffer encodeIndex(long index) {
     ByteBuffer buffer = ByteBuffer.allocate(SLOT_BYTES).putInt(MAGIC).putInt(VERSION);
-    Encoding.putChecksum(buffer.putLong(index));
+    long term = index == logEndIndex ? logEndTerm : UNKNOWN_TERM;
+    Encoding.putChecksum(buffer.putLong(index).putLong(term));
     return buffer.flip();
   }
 

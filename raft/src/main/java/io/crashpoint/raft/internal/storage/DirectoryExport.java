@@ -33,7 +33,7 @@ public final class DirectoryExport implements Closeable {
   private record Content(DirectorySummary summary, SyncedEnd syncedEnd, StoredHistory history) {}
 
   /** Bounds the entries that a node had synced. One that is {@code lost} had others before. */
-  private record SyncedEnd(long index, long term, boolean lost) {}
+  private record SyncedEnd(long index, long term, boolean termBounded, boolean lost) {}
 
   private DirectoryExport(Path directory) {
     this.directory = directory;
@@ -172,8 +172,8 @@ public final class DirectoryExport implements Closeable {
     long otherTerm = otherEnd.term();
     boolean superseded =
         syncedIndex <= exported.commitIndex()
-            || otherTerm < exported.lastTerm()
-            || (otherTerm == exported.lastTerm() && syncedIndex <= exported.lastIndex());
+            || (otherTerm < exported.lastTerm() && otherEnd.termBounded())
+            || (otherTerm <= exported.lastTerm() && syncedIndex <= exported.lastIndex());
     if (other.missingEntryCount() > 0 && !superseded) {
       options
           .lossHandler()
@@ -190,7 +190,7 @@ public final class DirectoryExport implements Closeable {
               other.directory()
                   + " may lack synced entries after index "
                   + other.lastIndex()
-                  + ": its acknowledged-index is missing, damaged or older than its damaged log");
+                  + ": its acknowledged-index is missing or damaged, or was copied at another time than its log");
     }
     if (!newest.history().isTermKnown(other.commitIndex())) {
       options
@@ -231,8 +231,6 @@ public final class DirectoryExport implements Closeable {
             Math.min(state.commitIndex(), lastIndex),
             snapshot == null ? 0 : snapshot.getMetadata().index());
     long syncedIndex = inspection.syncedIndex();
-    // In a copy of a running node, the hard state can be older than the log.
-    long term = Math.max(state.term(), history.getTerm(lastIndex));
     return new Content(
         new DirectorySummary(
             directory,
@@ -242,7 +240,11 @@ public final class DirectoryExport implements Closeable {
             commitIndex,
             history.getTerm(commitIndex),
             syncedIndex == OfflineStorage.UNKNOWN_INDEX ? 0 : Math.max(0, syncedIndex - lastIndex)),
-        new SyncedEnd(syncedIndex, term, state.stamp().catchingUp()),
+        new SyncedEnd(
+            syncedIndex,
+            inspection.highestTerm(),
+            inspection.termBounded(),
+            state.stamp().catchingUp()),
         history);
   }
 

@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Creates the data directories of releases before 0.5.0. */
+/** Creates the data directories of earlier releases. */
 public final class LegacyDirectories {
   private LegacyDirectories() {}
 
@@ -43,6 +43,25 @@ public final class LegacyDirectories {
     buffer.put(bytes, 0, Integer.BYTES).putInt(1);
     Encoding.putChecksum(buffer.put(bytes, offset, bytes.length - offset - Integer.BYTES));
     Files.write(file, buffer.array());
+  }
+
+  /**
+   * Rewrites the hard state and the acknowledged index in the format version 2 of release 0.5.0.
+   */
+  public static void convertToVersionTwo(Path directory) throws IOException {
+    Path stateFile = directory.resolve("hard-state");
+    ByteBuffer state = ByteBuffer.wrap(Files.readAllBytes(stateFile)).putInt(Integer.BYTES, 2);
+    Encoding.putChecksum(state.position(state.limit() - Integer.BYTES));
+    Files.write(stateFile, state.array());
+    Path indexFile = directory.resolve("acknowledged-index");
+    byte[] slots = Files.readAllBytes(indexFile);
+    ByteBuffer content = ByteBuffer.allocate(4096 + 20);
+    for (int offset : List.of(0, 4096)) {
+      ByteBuffer slot = ByteBuffer.allocate(20).put(slots, offset, 16).putInt(Integer.BYTES, 2);
+      Encoding.putChecksum(slot);
+      content.put(offset, slot.array());
+    }
+    Files.write(indexFile, content.array());
   }
 
   /** Deletes the acknowledged index of an only voter, and gives it a stamp of such a release. */
