@@ -260,6 +260,7 @@ final class CrashRecoverer {
                 CoverageSite site = copy.getCoverage().getSite(siteIndex);
                 branchHashes.add(Digests.combine(site.hash(), site.isTaken(outcome) ? 1 : 0));
               },
+              branchHashes::add,
               () ->
                   IsolatedNode.probeRecovery(
                       new NodeSetup(copy, setup.scenario(), setup.replicas()),

@@ -5,6 +5,6 @@ public enum CoverageLevel {
   NONE,
   /** Handlers, storage calls, and the branches of recovery code. */
   SEARCH,
-  /** Also every other branch, and the entry of every method. */
+  /** Also every other branch, the entry of every method, switches and handlers of Throwable. */
   FULL
 }

@@ -2,10 +2,14 @@ package io.crashpoint.sandbox.coverage;
 
 import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import io.crashpoint.trace.Digests;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
@@ -96,6 +100,41 @@ final class SiteFinder {
       }
     }
     return sites;
+  }
+
+  /**
+   * Returns the switches of {@code method}, and the first instruction of each handler of Throwable.
+   * They are no sites, but a part of a recovery's path.
+   */
+  static List<AbstractInsnNode> findCaseInstructions(MethodNode method) {
+    List<AbstractInsnNode> instructions = new ArrayList<>();
+    if (!canHoldProbes(method)) {
+      return instructions;
+    }
+    Set<LabelNode> handlers = new HashSet<>();
+    for (TryCatchBlockNode block : method.tryCatchBlocks) {
+      if ("java/lang/Throwable".equals(block.type)) {
+        handlers.add(block.handler);
+      }
+    }
+    boolean handlerStarted = false;
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof LabelNode label) {
+        handlerStarted |= handlers.contains(label);
+      } else if (instruction.getOpcode() >= 0) {
+        // A frame may name the label before a NEW, so no probe may come between them.
+        if (isSwitch(instruction) || (handlerStarted && instruction.getOpcode() != Opcodes.NEW)) {
+          instructions.add(instruction);
+          handlerStarted = false;
+        }
+      }
+    }
+    return instructions;
+  }
+
+  static boolean isSwitch(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == Opcodes.TABLESWITCH
+        || instruction.getOpcode() == Opcodes.LOOKUPSWITCH;
   }
 
   private static CoverageSite.@Nullable Kind classifyInstruction(

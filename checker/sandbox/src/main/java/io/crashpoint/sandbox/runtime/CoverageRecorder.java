@@ -1,5 +1,6 @@
 package io.crashpoint.sandbox.runtime;
 
+import io.crashpoint.trace.Digests;
 import java.util.BitSet;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ public final class CoverageRecorder {
   private @Nullable Listener listener;
   private boolean reportsEveryHit;
   private @Nullable LongConsumer lineListener;
+  private @Nullable LongConsumer caseListener;
   private int storageSiteIndex = NO_SITE;
 
   CoverageRecorder() {}
@@ -48,15 +50,21 @@ public final class CoverageRecorder {
     reportsEveryHit = true;
   }
 
-  /** Reports what {@code action} executes only to {@code actionListener}, then resumes. */
-  public void recordSeparately(Listener actionListener, Runnable action) {
+  /**
+   * Reports what {@code action} executes only to {@code actionListener}, then resumes. {@code
+   * actionCaseListener} receives a hash for each call of {@link #recordCase}.
+   */
+  public void recordSeparately(
+      Listener actionListener, LongConsumer actionCaseListener, Runnable action) {
     BitSet previousOutcomes = (BitSet) seenOutcomes.clone();
     Listener previousListener = listener;
     boolean reportedEveryHit = reportsEveryHit;
     restartRecording(actionListener);
+    caseListener = actionCaseListener;
     try {
       action.run();
     } finally {
+      caseListener = null;
       restartRecording(previousListener);
       seenOutcomes.or(previousOutcomes);
       reportsEveryHit = reportedEveryHit;
@@ -77,6 +85,14 @@ public final class CoverageRecorder {
     LongConsumer listener = getCurrent().lineListener;
     if (listener != null && isInRun()) {
       listener.accept(hash);
+    }
+  }
+
+  /** Records the {@code operand} of a switch, or with 0 a handler of Throwable. */
+  public static void recordCase(int operand, long instructionHash) {
+    LongConsumer listener = getCurrent().caseListener;
+    if (listener != null && isInRun()) {
+      listener.accept(Digests.combine(instructionHash, operand));
     }
   }
 
