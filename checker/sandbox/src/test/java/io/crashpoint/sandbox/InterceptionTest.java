@@ -240,6 +240,35 @@ class InterceptionTest {
     assertThat(depth).hasValue(4_096);
   }
 
+  /** See journal/bugs/deep-recursion-is-misjudged.md. */
+  @Test
+  void endsAFiniteRecursionBecauseOfOpenBug() {
+    AtomicLong depth = new AtomicLong();
+    Runnable body =
+        () -> {
+          sandbox.chargeLookup();
+          if (depth.incrementAndGet() == 5_500) {
+            throw new IllegalStateException("the recursion has reached its end");
+          }
+        };
+    assertThatThrownBy(() -> callMethod("LoopLibrary.recurse", body))
+        .isInstanceOf(LoopBudgetError.class);
+  }
+
+  /** See journal/bugs/deep-recursion-is-misjudged.md. */
+  @Test
+  void recursionWithRareEventsOverflowsTheStackBecauseOfOpenBug() {
+    AtomicLong depth = new AtomicLong();
+    Runnable body =
+        () -> {
+          if (depth.incrementAndGet() % 10_000 == 0) {
+            sandbox.chargeEvent();
+          }
+        };
+    assertThatThrownBy(() -> callMethod("LoopLibrary.recurse", body))
+        .isInstanceOf(StackOverflowError.class);
+  }
+
   @Test
   void formatsWithoutTheHostsLocale() throws Throwable {
     Locale hostLocale = Locale.getDefault();

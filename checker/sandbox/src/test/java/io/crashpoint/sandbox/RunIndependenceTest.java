@@ -46,6 +46,26 @@ class RunIndependenceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"get", "getOrDefault", "containsKey", "clear", "serialize"})
+  void unlistedPropertyBehavesAsAnEntryOfTheMap(String operation) throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      assertThat(
+              new FixtureNode(1)
+                  .callMethod(target, "GlobalStateLibrary.checkUnlistedProperty", operation))
+          .isEqualTo(true);
+    }
+  }
+
+  @Test
+  void threadSuspendedInForEachOfThePropertiesHoldsNoRealMonitor() throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      assertThat(
+              new FixtureNode(1).callMethod(target, "GlobalStateLibrary.setPropertyDuringForEach"))
+          .isEqualTo("7");
+    }
+  }
+
   @Test
   void unrelatedPropertyAddsNoPreemptionPoint() throws Throwable {
     try (LoadedTarget target = loadTarget()) {

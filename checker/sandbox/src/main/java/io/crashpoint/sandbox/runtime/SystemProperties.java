@@ -49,11 +49,14 @@ public final class SystemProperties {
           "UTC");
 
   /** A copy of the {@link TargetProperties}, in which their unlisted names can be looked up. */
+  @SuppressWarnings(
+      "UnsynchronizedOverridesSynchronized") // Properties is backed by a concurrent map.
   private static final class ProcessProperties extends Properties {
     private static final long serialVersionUID = 1;
     private final transient Properties targetProperties;
     private final transient Set<String> listedNames;
     private final transient Set<String> assignedNames;
+    private transient boolean isCleared;
 
     ProcessProperties(TargetProperties targetProperties, Set<String> assignedNames) {
       this.targetProperties = targetProperties;
@@ -69,9 +72,43 @@ public final class SystemProperties {
     @Override
     public @Nullable String getProperty(String name) {
       String value = super.getProperty(name);
-      return value == null && !listedNames.contains(name) && !assignedNames.contains(name)
-          ? targetProperties.getProperty(name)
-          : value;
+      return value == null ? findUnlistedValue(name) : value;
+    }
+
+    @Override
+    public @Nullable Object get(Object key) {
+      Object value = super.get(key);
+      return value == null && key instanceof String name ? findUnlistedValue(name) : value;
+    }
+
+    @Override
+    public @Nullable Object getOrDefault(Object key, @Nullable Object defaultValue) {
+      Object value = get(key);
+      return value == null ? defaultValue : value;
+    }
+
+    @Override
+    public boolean containsKey(Object key) {
+      return get(key) != null;
+    }
+
+    private @Nullable String findUnlistedValue(String name) {
+      return isCleared || listedNames.contains(name) || assignedNames.contains(name)
+          ? null
+          : targetProperties.getProperty(name);
+    }
+
+    @Override
+    public synchronized void clear() {
+      isCleared = true;
+      super.clear();
+    }
+
+    /** A deserialized instance would lack the transient fields. */
+    private Object writeReplace() {
+      Properties copy = new Properties();
+      copy.putAll(this);
+      return copy;
     }
 
     @Override
@@ -109,8 +146,9 @@ public final class SystemProperties {
       return Collections.enumeration(wrapCollection(Collections.list(super.propertyNames())));
     }
 
+    /** Takes no monitor, since {@code action} may be suspended while another thread needs it. */
     @Override
-    public synchronized void forEach(BiConsumer<? super Object, ? super Object> action) {
+    public void forEach(BiConsumer<? super Object, ? super Object> action) {
       entrySet().forEach(entry -> action.accept(entry.getKey(), entry.getValue()));
     }
   }
