@@ -6,7 +6,9 @@ import io.crashpoint.sandbox.runtime.CoverageRecorder;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +24,22 @@ class RecoveryPathTest {
       assertThat(recordPath(copy, methodName, 0))
           .isEqualTo(recordPath(copy, methodName, 0))
           .isNotEqualTo(recordPath(copy, methodName, 1));
+    }
+  }
+
+  /** A workload's classes are in an adapter jar. */
+  @Test
+  void pathOmitsAnAdapterJarBecauseOfOpenBug(@TempDir Path home) throws Exception {
+    TargetBundle fixture = FixtureBundle.createBundle(home);
+    Path emptyJar = FixtureBundle.writeJar(home.resolve("empty.jar"), Map.of("a", new byte[0]), 0);
+    List<Path> adapterJars = List.of(fixture.adapterJars().get(0), fixture.libraryJars().get(0));
+    try (LoadedTarget target =
+        LoadedTarget.load(new TargetBundle("fixture", adapterJars, List.of(emptyJar), List.of()))) {
+      LoadedTarget copy = target.getInstrumentedCopy();
+
+      // The two paths should differ.
+      assertThat(recordPath(copy, "switchByTable", 0))
+          .isEqualTo(recordPath(copy, "switchByTable", 1));
     }
   }
 
