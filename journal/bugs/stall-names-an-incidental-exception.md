@@ -16,4 +16,5 @@ No replay can omit an exception of the library, so `StallDiagnosis` names the mo
 ## Fix
 
 None. A stall of replication already ignores [an exception that an apply has followed](harmless-exception-names-stall.md). That rule does not extend to other stalls:
-an exception that fails each read also recurs between applies. Omitting the exception would give all such bugs one signature, so that one mute hides the others.
+an exception that fails each read also recurs between applies. Applied to every stall, that rule removed the incidental exception, and also the true cause in three other cases of `NodeThreadsTest`.
+Omitting the exception would give all such bugs one signature, so that one mute hides the others.

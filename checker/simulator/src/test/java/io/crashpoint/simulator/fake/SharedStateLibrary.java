@@ -98,6 +98,18 @@ public final class SharedStateLibrary {
     while (incrementCopy(copy, address, offset) < 2_000_000_000) {}
   }
 
+  public static void awaitCopiedMemory(Path directory) throws Throwable {
+    MethodHandle copy =
+        findUnsafeMethod(
+            "copyMemory", Object.class, long.class, Object.class, long.class, long.class);
+    long offset = getUnsafe().getClass().getField("ARRAY_LONG_BASE_OFFSET").getInt(null);
+    long address = allocateCounter();
+    long[] counts = new long[1];
+    while (counts[0] == 0) {
+      copy.invokeExact((Object) null, address, (Object) counts, offset, (long) Long.BYTES);
+    }
+  }
+
   private static long incrementCopy(MethodHandle copy, long address, long offset) throws Throwable {
     long[] counts = new long[1];
     copy.invokeExact((Object) null, address, (Object) counts, offset, (long) Long.BYTES);

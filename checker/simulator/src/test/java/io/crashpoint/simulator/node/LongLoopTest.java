@@ -120,7 +120,13 @@ class LongLoopTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"awaitSharedElement", "awaitEnumConstant", "awaitNativeMemory"})
+  @ValueSource(
+      strings = {
+        "awaitSharedElement",
+        "awaitEnumConstant",
+        "awaitNativeMemory",
+        "awaitCopiedMemory"
+      })
   void loopThatOnlyReadsASharedObjectIsHung(String program) {
     assertThat(runWithSharedClass(SharedStateLibrary.class, program).violation().rule())
         .isEqualTo(Rule.NODE_HUNG);
