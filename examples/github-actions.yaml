@@ -35,6 +35,7 @@ jobs:
           set -o pipefail
           mkdir "$RUNNER_TEMP/crashpoint"
           curl -fsSL "$CRASHPOINT_URL" | tar -xz --strip-components 1 -C "$RUNNER_TEMP/crashpoint"
+          mkdir -p ~/.m2 && cp -R "$RUNNER_TEMP/crashpoint/repository" ~/.m2 # The adapter API.
           echo "$RUNNER_TEMP/crashpoint/bin" >>"$GITHUB_PATH"
 
       - name: Build the library and its adapter

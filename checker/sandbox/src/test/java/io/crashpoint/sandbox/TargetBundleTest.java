@@ -40,6 +40,21 @@ class TargetBundleTest {
   }
 
   @Test
+  void ignoresACopyOfTheAdapterApiInTheLibrary() throws IOException {
+    String entryName = Target.class.getName().replace('.', '/') + ".class";
+    byte[] classFile;
+    try (var input = Target.class.getResourceAsStream("/" + entryName)) {
+      classFile = input.readAllBytes();
+    }
+    FixtureBundle.writeJar(
+        home.resolve("targets/fixture/library/api.jar"), Map.of(entryName, classFile), 0);
+    try (LoadedTarget expected = LoadedTarget.load(bundle);
+        LoadedTarget actual = LoadedTarget.load(TargetBundle.locate(home, "fixture", List.of()))) {
+      assertThat(actual.listLibrarySites()).isNotEmpty().isEqualTo(expected.listLibrarySites());
+    }
+  }
+
+  @Test
   void locatesATargetByItsDirectory() {
     TargetBundle located =
         TargetBundle.locate(
