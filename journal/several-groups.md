@@ -58,7 +58,7 @@ Each is one edit of `RaftHost`, with `examples/groups.yaml --fail-fast --threads
 | Gives each generation the same cluster id | `no-progress` | 7 | 14 |
 | Formats a replica that rejoins | Not found | 147 | 65 |
 
-The careful operator probably makes the last one harmless; I did not prove that.
+The last one [can lose saved entries](bugs/several-groups-omit-checks.md), but only a script shows that.
 
 ## Cost
 

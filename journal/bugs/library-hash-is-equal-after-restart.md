@@ -38,4 +38,4 @@ With an empty cache it took about 3 s more on Ratis. So only one generated run i
 A mutant of `raft` whose magic number is the hash code of an enum constant was found after 237, 43 and 100 runs, with seeds 71 to 73.
 With the check in every run, `raft` passed 4,600 runs. Three fault-free replays of each third-party target passed too, and none skipped it.
 
-Not covered: a hash code inside a message, a run with an upgrade, and a build that fails to load or escapes in the second loader. The node's log names the last.
+[Runs with an upgrade](salted-recovery-is-skipped-in-upgrades.md) have the check too. [A hash code inside a message](identity-hash-in-message-passes.md) still passes.

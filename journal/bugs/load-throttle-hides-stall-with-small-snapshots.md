@@ -1,8 +1,8 @@
 # The throttle of the load leaves a stall undecided, also with small snapshots
 
-- State: limit
+- State: open
 - Found by: an independent model tester
-- Test: `ThrottledLoadIT` requires that such a run is inconclusive, and no pass
+- Test: `ThrottledLoadIT.transferThatFinishesOnlyAtAReducedLoadIsInconclusiveBecauseOfOpenBug`
 
 ## Symptom
 
@@ -18,3 +18,12 @@ The run has not shown what the full rate would do for the rest of the wait.
 
 None. The proposed violation after 16 failed transfers was not built: a correct library may be sent any number of snapshots before one transfer ends,
 and no rule promises a count. The run is never a pass, and other runs of a campaign report the stall. The manual now names the slow link too.
+
+Removing the throttle was tried. It decides this case, but a larger snapshot then turns the run into an error:
+
+| MicroRaft | With the throttle | Without it |
+|---|---|---|
+| The test's script, with snapshots of 2 MB | Inconclusive; 431 MiB resident | `no-progress`; 2,558 MiB resident, in a heap of 4 GiB |
+| Snapshots of 6 MB, and three times the bandwidth | Inconclusive; 623 MiB resident | Out of memory in a heap of 2,400 MiB |
+
+Without the throttle, 121 generated runs on one thread had no error, and 12 showed M12. [An earlier campaign](load-check-withdrawn-from-targets.md) ran out of memory in 4 of 761.

@@ -28,3 +28,9 @@ The situations are generated. Each race was run as the only activity for 150 CPU
 | RATIS-2906 | Not run again. On 3.3.1 it shares its symptom with R19; R11 is its first half |
 | RATIS-2274 | Not detected, because [the majority check was skipped](majority-with-new-voter-is-unchecked-below-log-level.md) if it needed the new voter. That check now runs; the bug was not scored again |
 | jgroups-raft #280 | Not credited. The fix changes the thread schedule, so a replay that differs proves nothing |
+
+## Why no test shows the misses
+
+RATIS-2044, RATIS-2274 and #280 need Ratis 3.0.1, Ratis 3.1.1 and jgroups-raft 1.0.13, which the build does not bundle. RATIS-2906 is in the bundled release,
+but a script already shows its first half, R11. What is open there is whether a whole campaign gives it a finding of its own, and that needs a build with upstream's fix as a control.
+A campaign of a few seconds misses most bugs, so its miss would show nothing, and would persist after a fix.

@@ -167,22 +167,37 @@ class GateIT {
   @Test
   void aRenamedMethodIntroducesNothing() throws IOException {
     Path oldJar = Launcher.buildMutant(OLD_BUG);
+
+    runGate(replaceInJar(oldJar, "writeBatch", "storeBatch"), oldJar).assertStatus(4);
+
+    assertThat(listFindings("gate")).anyMatch(line -> line.matches("pre-existing .*storeBatch.*"));
+  }
+
+  /** The status should be 4: see journal/bugs/harmless-changes-are-undecided.md. */
+  @Test
+  void aRenamedFileIsUndecidedBecauseOfOpenBug() throws IOException {
+    Path oldJar = Launcher.buildMutant(OLD_BUG);
+    // In a class file, a string constant follows its length.
+    Path newJar = replaceInJar(oldJar, "\4.log", "\4.wal");
+
+    runGate(newJar, oldJar, "--runs", 2).assertStatus(3);
+
+    assertThat(listFindings("gate")).anyMatch(line -> line.matches("undecided .*\\.wal.*"));
+  }
+
+  /** A {@code replacement} of equal length leaves the class files valid. */
+  private Path replaceInJar(Path oldJar, String original, String replacement) throws IOException {
     Path newJar = directory.resolve("renamed.jar");
-    // A name of equal length leaves the class files valid.
     try (ZipFile input = new ZipFile(oldJar.toFile());
         ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(newJar))) {
       for (ZipEntry entry : input.stream().toList()) {
         String content =
             new String(input.getInputStream(entry).readAllBytes(), StandardCharsets.ISO_8859_1);
         output.putNextEntry(new ZipEntry(entry.getName()));
-        output.write(
-            content.replace("writeBatch", "storeBatch").getBytes(StandardCharsets.ISO_8859_1));
+        output.write(content.replace(original, replacement).getBytes(StandardCharsets.ISO_8859_1));
       }
     }
-
-    runGate(newJar, oldJar).assertStatus(4);
-
-    assertThat(listFindings("gate")).anyMatch(line -> line.matches("pre-existing .*storeBatch.*"));
+    return newJar;
   }
 
   @Test

@@ -186,11 +186,19 @@ class MissedBugsIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"microraft", "kafka"})
+  @ValueSource(strings = {"microraft", "kafka", "sofajraft", "jgroups-raft"})
   void defaultCampaignChecksProgressUnderLoad(String target) {
     assertThat(generateScenarios(target))
         .flatExtracting(Scenario::steps)
         .hasAtLeastOneElementOfType(Step.SettleUnderLoad.class);
+  }
+
+  /** See journal/bugs/load-check-withdrawn-from-targets.md. */
+  @Test
+  void defaultCampaignOmitsLoadOnRatisBecauseOfOpenBug() {
+    assertThat(generateScenarios("ratis"))
+        .flatExtracting(Scenario::steps)
+        .doesNotHaveAnyElementsOfTypes(Step.SettleUnderLoad.class);
   }
 
   private static List<Scenario> generateScenarios(String target) {

@@ -52,6 +52,8 @@ class RuleCoverageIT {
           "cluster: {voters: 4}, steps: [{elect: A}, {write: 5}, check_steady_state]",
           "steps: [{elect: A}, {write: 5}, {snapshot: A}, {isolate: C}, {settle_majority: C}, {settle_successor: B}]",
           "steps: [{elect: A}, {write: 5}, {isolate: C}, {write: 5}, {settle_under_load: [A, B, C, D]}]",
+          // On jgroups-raft, a lagging node stalls under load (J26), which is no coverage.
+          "steps: [{elect: A}, {write: 5}, {catch_up: all}, {settle_under_load: [A, B]}]",
           """
           steps: [{elect: A}, {write: 5}, {catch_up: all}, {wait: 1s},
             {crash: {nodes: B, kind: process-kill, at_call: 2, downtime: 1s}}, {write: 1}, {wait: 200ms},

@@ -3,6 +3,7 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.model.Rule;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.sandbox.TargetBundle;
 import io.crashpoint.scenario.config.ConfigReader;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk must be readable by a process with other identity hash codes. */
 class SaltedRecoveryIT {
+  private static final String THROW_STATEMENT = "throw new IOException(\"unknown tag\")";
   private static final String SCENARIO =
       """
       scenario_seed: 1
@@ -47,6 +49,30 @@ class SaltedRecoveryIT {
       assertThat(runScenario(build, true).violation().message())
           .contains("other identity hash codes", "the applied index is 1000");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{write: 3}", "{upgrade: all}, {stop: all}, {write: 3}"})
+  void reportsStoredValueInRunThatStartsOnEarlierBuild(String steps) throws IOException {
+    String script =
+        "cluster: {upgrade_from: 1}, jvm: {salted_recovery: %s}, steps: [elect, " + steps + "]";
+    TargetBundle bundle = buildWorkload("Kind.A.hashCode()", THROW_STATEMENT);
+    try (Build build = Build.loadBuild(bundle.withEarlierJars(bundle.libraryJars()))) {
+      WorkloadExample.assertPass(ScriptRuns.runScript(build, script.formatted(false)));
+      WorkloadExample.assertViolation(
+          ScriptRuns.runScript(build, script.formatted(true)),
+          Rule.CANNOT_RESTART,
+          "other identity hash codes");
+    }
+  }
+
+  /** See journal/bugs/identity-hash-in-message-passes.md. */
+  @Test
+  void identityHashInMessagePassesBecauseOfOpenBug() {
+    WorkloadExample.assertPass(
+        ScriptRuns.runScript(
+            "network: {encoded: true}, jvm: {salted_recovery: true}, steps: [{write: 3}, {crash: B}, {write: 3}]",
+            Launcher.buildMutant("check-examples/message-holds-identity-hash")));
   }
 
   @Test
@@ -93,13 +119,17 @@ class SaltedRecoveryIT {
   }
 
   private Build loadWorkload(String expression) throws IOException {
-    return loadWorkload(expression, "throw new IOException(\"unknown tag\")");
+    return loadWorkload(expression, THROW_STATEMENT);
+  }
+
+  private Build loadWorkload(String expression, String statement) throws IOException {
+    return Build.loadBuild(buildWorkload(expression, statement));
   }
 
   /**
    * The workload stores {@code expression}, and runs {@code statement} if a start finds another.
    */
-  private Build loadWorkload(String expression, String statement) throws IOException {
+  private TargetBundle buildWorkload(String expression, String statement) throws IOException {
     String members =
         """
         enum Kind {
@@ -116,7 +146,7 @@ class SaltedRecoveryIT {
         """
             .formatted(expression, statement);
     Path target = StartupWorkload.buildTarget(directory, "raft", members);
-    return Build.loadBuild(TargetBundle.locate(Main.getHome(), target.toString(), List.of()));
+    return TargetBundle.locate(Main.getHome(), target.toString(), List.of());
   }
 
   private static RunOutcome runScenario(Build build, boolean isSalted) {

@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -215,6 +216,104 @@ class SeveralGroupsIT {
     @Override
     public TargetNode findReplica(int groupNumber) {
       return host.findReplica(groupNumber);
+    }
+  }
+
+  /** See journal/bugs/several-groups-omit-checks.md. */
+  @Test
+  void generatedRunsMissAHostThatFormatsARejoiningReplicaBecauseOfOpenBug() {
+    String cluster = "cluster: {voters: 3, spares: 3, groups: 2}";
+    String script =
+        cluster
+            + """
+            , steps: [{select_groups: 1}, {write: 3}, {move_replica: {from: A, to: D}},
+              {move_replica: {from: B, to: E}}, {move_replica: {from: C, to: F}}, {write: 3},
+              {isolate: [A, B, C]}, {change_voters: {to: [A, B, C], until: requested}}, {wait: 10s}]
+            """;
+    try (Build build = ScriptRuns.loadBuild("raft")) {
+      LoadedTarget target =
+          build
+              .target()
+              .withTarget(
+                  new ForwardingTarget(build.target().getTarget()) {
+                    @Override
+                    public GroupHost startHost(GroupHost.Environment environment)
+                        throws IOException {
+                      return new FormattingHost(super.startHost(environment));
+                    }
+                  });
+      Scenario scenario =
+          build.createScenario(ConfigReader.parse("script.yaml", "{" + script + "}"));
+      WorkloadExample.assertPass(ScriptRuns.runScript(build, script));
+      assertThat(Simulation.runScenario(target, scenario, RunListener.NONE).verdict())
+          .isEqualTo(Verdict.VIOLATION);
+
+      assertThat(generateScenarios(build, cluster, 10))
+          .extracting(run -> Simulation.runScenario(target, run, RunListener.NONE).violation())
+          .containsOnlyNulls();
+    }
+  }
+
+  /** See journal/bugs/several-groups-omit-checks.md. */
+  @Test
+  void generatedRunsOmitChecksBecauseOfOpenBug() {
+    List<Class<?>> omittedSteps =
+        List.of(
+            Step.RollBackDisk.class,
+            Step.DamageDisk.class,
+            Step.Restoring.class,
+            Step.RepeatCycle.class,
+            Step.SettleUnderLoad.class);
+    try (Build build = ScriptRuns.loadBuild("raft")) {
+      List<Step> singleGroupSteps = generateSteps(build, "cluster: {groups: 1}");
+      List<Step> hostSteps = generateSteps(build, "cluster: {groups: 2}");
+
+      for (Class<?> type : omittedSteps) {
+        assertThat(singleGroupSteps).hasAtLeastOneElementOfType(type);
+        assertThat(hostSteps).doesNotHaveAnyElementsOfTypes(type);
+      }
+    }
+  }
+
+  private static List<Step> generateSteps(Build build, String yaml) {
+    return generateScenarios(build, yaml, 2_000).stream()
+        .flatMap(scenario -> scenario.steps().stream())
+        .toList();
+  }
+
+  private static List<Scenario> generateScenarios(Build build, String yaml, int scenarioCount) {
+    ScenarioFactory factory =
+        new ScenarioFactory(ConfigReader.parse("run.yaml", yaml), build.target().getTarget(), "0");
+    return IntStream.range(0, scenarioCount)
+        .mapToObj(seed -> factory.createScenario(Schedule.createFresh(0, seed)))
+        .toList();
+  }
+
+  /** Gives a rejoining replica the group's initial voters, like a new one. */
+  private record FormattingHost(GroupHost host) implements GroupHost {
+    @Override
+    public CompletionStage<?> createReplica(int groupNumber, boolean rejoining) throws IOException {
+      return host.createReplica(groupNumber, /* rejoining= */ false);
+    }
+
+    @Override
+    public CompletionStage<?> deleteReplica(int groupNumber) throws IOException {
+      return host.deleteReplica(groupNumber);
+    }
+
+    @Override
+    public TargetNode findReplica(int groupNumber) {
+      return host.findReplica(groupNumber);
+    }
+
+    @Override
+    public boolean ignoresOtherGenerations() {
+      return host.ignoresOtherGenerations();
+    }
+
+    @Override
+    public CompletionStage<?> stopHost() {
+      return host.stopHost();
     }
   }
 

@@ -9,9 +9,12 @@ import io.crashpoint.simulator.RunOutcome;
 import org.junit.jupiter.api.Test;
 
 class ThrottledLoadIT {
-  /** MicroRaft restarts a transfer at each snapshot, and this store keeps every snapshot. */
+  /**
+   * MicroRaft restarts a transfer at each snapshot, and this store keeps every snapshot. It should
+   * be a violation: see journal/bugs/load-throttle-hides-stall-with-small-snapshots.md.
+   */
   @Test
-  void transferThatFinishesOnlyAtAReducedLoadIsInconclusive() {
+  void transferThatFinishesOnlyAtAReducedLoadIsInconclusiveBecauseOfOpenBug() {
     String script =
         """
         snapshot: {bytes: 2MB, chunk_bytes: 20KiB}, network: {bandwidth: 800KB},

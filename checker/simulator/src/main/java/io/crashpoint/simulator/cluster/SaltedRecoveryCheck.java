@@ -6,10 +6,10 @@ import io.crashpoint.disk.device.DiskImage;
 import io.crashpoint.model.Violation;
 import io.crashpoint.model.validation.TraceValidator;
 import io.crashpoint.sandbox.LoadedTarget;
-import io.crashpoint.scenario.setting.ClusterSettings;
 import io.crashpoint.scenario.setting.JvmSettings;
 import io.crashpoint.simulator.node.FailureCause;
 import io.crashpoint.simulator.node.IsolatedNode;
+import io.crashpoint.simulator.run.NodeSetup;
 import io.crashpoint.simulator.run.NodeTime;
 import io.crashpoint.simulator.run.RunContext;
 import io.crashpoint.trace.Event;
@@ -19,8 +19,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Recovers each node's disk in a copy of the build with other identity hash codes and orders, as a
- * real restart has. A simulated restart keeps them, because its classes stay loaded.
+ * Recovers each node's disk in a copy of its next build with other identity hash codes and orders,
+ * as a real restart has. A simulated restart keeps them, because its classes stay loaded.
  */
 public final class SaltedRecoveryCheck {
   private static final String SITE = "its recovery depends on identity hash codes";
@@ -28,11 +28,13 @@ public final class SaltedRecoveryCheck {
   private final RunContext context;
   private final TraceValidator validator;
   private final ClusterNode node;
+  private final NodeSetup setup;
   private final DiskImage image;
 
   private SaltedRecoveryCheck(RunContext context, ConsensusGroup group, ClusterNode node) {
     this.context = context;
     this.node = node;
+    setup = node.getDeployment().getSetup();
     validator = group.getValidator();
     image =
         Objects.requireNonNull(node.findIncarnation())
@@ -47,8 +49,7 @@ public final class SaltedRecoveryCheck {
    * @return why the check could not run, or null
    */
   public static @Nullable String checkNodes(RunContext context, ConsensusGroup group) {
-    if (!context.scenario().settings().getValue(JvmSettings.SALTED_RECOVERY)
-        || context.getSetting(ClusterSettings.UPGRADE_FROM) != 0) {
+    if (!context.scenario().settings().getValue(JvmSettings.SALTED_RECOVERY)) {
       return null;
     }
     for (ClusterNode node : group.getCluster().getNodes()) {
@@ -56,7 +57,7 @@ public final class SaltedRecoveryCheck {
         SaltedRecoveryCheck check = new SaltedRecoveryCheck(context, group, node);
         String problem;
         try {
-          problem = check.findProblem(context.target()::getSaltedCopy);
+          problem = check.findProblem(check.setup.target()::getSaltedCopy);
         } catch (CancellationException exception) {
           throw exception;
         } catch (IllegalArgumentException | IllegalStateException exception) {
@@ -72,7 +73,7 @@ public final class SaltedRecoveryCheck {
 
   private void reportProblem(@Nullable String problem) {
     // A problem of both recoveries has another cause, which the search finds with a real crash.
-    if (problem != null && findProblem(context::target) == null) {
+    if (problem != null && findProblem(setup::target) == null) {
       FailureCause cause =
           new FailureCause(
               "in a new process, with other identity hash codes and hash orders: " + problem, SITE);
@@ -99,7 +100,7 @@ public final class SaltedRecoveryCheck {
     return IsolatedNode.probeDuringRun(
         context,
         source,
-        node.getDeployment().getSetup().scenario(),
+        setup.scenario(),
         node.getId(),
         image,
         new NodeTime(

@@ -52,6 +52,7 @@ public final class LoadCheck {
   private final TraceValidator validator;
   private final EventQueue queue;
   private final int[] installCounts;
+  private final long[] installedIndexes;
   private final LoadThrottle throttle;
   private final ArrayDeque<Acknowledgement> acknowledgements = new ArrayDeque<>();
   private final long startIndex;
@@ -80,6 +81,7 @@ public final class LoadCheck {
     queue = context.queue();
     throttle = new LoadThrottle(context.getSetting(ClusterSettings.SNAPSHOT_BYTES));
     installCounts = new int[cluster.getNodes().size()];
+    installedIndexes = new long[installCounts.length];
     startIndex = validator.getSavedIndex();
   }
 
@@ -199,17 +201,26 @@ public final class LoadCheck {
           && !NodeSet.contains(caughtUpNodes, sent.receiver())) {
         throttle.recordChunk(sent.receiver(), sent.message().index());
       }
-    } else if (event instanceof Event.InstallFinished
-        || (event instanceof Event.SnapshotRestored
-            && context.getClaimLevel() != ClaimLevel.LOG
-            && validator.isServing(node))) {
-      installCounts[node]++;
+    } else if (event instanceof Event.InstallFinished install) {
+      countInstall(node, install.snapshot().index());
+    } else if (event instanceof Event.SnapshotRestored restore
+        && context.getClaimLevel() != ClaimLevel.LOG
+        && validator.isServing(node)) {
+      countInstall(node, restore.state().lastCommandIndex());
     } else if (event instanceof Event.BecameLeader) {
       Arrays.fill(installCounts, 0);
     } else if (event instanceof Event.Crashed
         || (event instanceof Event.Failed failed && failed.faultInjected())
         || (event instanceof Event.StorageCalled call && call.failed())) {
       faultOccurred = true;
+    }
+  }
+
+  /** Copies of one snapshot may have queued up during a fault, so only the timeout bounds those. */
+  private void countInstall(int node, long snapshotIndex) {
+    if (snapshotIndex != installedIndexes[node]) {
+      installedIndexes[node] = snapshotIndex;
+      installCounts[node]++;
     }
   }
 

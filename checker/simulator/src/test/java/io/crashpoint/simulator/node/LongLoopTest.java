@@ -155,6 +155,13 @@ class LongLoopTest {
         .isEqualTo(Rule.NODE_HUNG);
   }
 
+  /** See journal/bugs/endless-loop-with-counter-is-inconclusive.md. */
+  @Test
+  void endlessLoopWithACounterIsInconclusiveBecauseOfOpenBug() {
+    assertThat(runProgram("none", "countInLocal", SMALL_BUDGET).verdict())
+        .isEqualTo(Verdict.INCONCLUSIVE);
+  }
+
   private static RunOutcome runWithSharedClass(String program) {
     return runWithSharedClass(LoopingLibrary.class, program);
   }

@@ -46,6 +46,7 @@ public final class JGroupsTarget implements Target {
             Capability.ANY_CLOCK_ORIGIN,
             Capability.FOREIGN_FILES,
             Capability.SMALL_GROUPS,
+            Capability.PROGRESS_UNDER_LOAD,
             Capability.PROGRESS_WITH_MAJORITY,
             Capability.STEADY_STATE,
             Capability.STALE_MESSAGES,
