@@ -45,7 +45,9 @@ final class CoordinatorOptions {
               + AccessToken.ENVIRONMENT_VARIABLE
               + " to the content of the coordinator's token file");
     }
-    return new CoordinatorClient(urls, token, certificateFile, CheckerId.computeId());
+    // An undefined variable of a CI job is empty.
+    Path certificate = Path.of("").equals(certificateFile) ? null : certificateFile;
+    return new CoordinatorClient(urls, token, certificate, CheckerId.computeId());
   }
 
   /** Parses the {@code text} of the duration option {@code name}. */

@@ -15,6 +15,7 @@ import io.crashpoint.ledger.replica.LedgerBackups;
 import io.crashpoint.scenario.setting.ValueType;
 import io.crashpoint.task.CampaignOutcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -103,6 +104,9 @@ final class FleetCommand {
           Path file)
       throws IOException, InterruptedException {
     CoordinatorClient client = coordinators.createClient();
+    if (Files.isDirectory(file) || !Files.isDirectory(file.toAbsolutePath().resolveSibling("."))) {
+      throw new IllegalArgumentException(file + ": expected a file in an existing directory");
+    }
     AtomicFiles.replaceLargeFile(
         file,
         draft -> {

@@ -3,9 +3,12 @@ package io.crashpoint.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +26,25 @@ class ExitStatusIT {
           + " clean_stops: 0, reconfigurations: 0, rejoin_percent: 0, state_machine_errors: 0, resource_limits: 0, cycle_percent: 0}";
 
   @TempDir Path directory;
+
+  /** An undefined variable of a CI job is empty. The command ends before it connects. */
+  @ParameterizedTest
+  @ValueSource(strings = {"missing/ledger.zip", "."})
+  void aBackupNeedsAFileInAnExistingDirectoryAndNoCertificate(String file) throws IOException {
+    Launcher launcher =
+        new Launcher(
+            directory, Map.of("CRASHPOINT_TOKEN", "0".repeat(64), "CRASHPOINT_CERTIFICATE", ""));
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String url = "https://localhost:" + socket.getLocalPort();
+
+      assertThat(
+              launcher
+                  .runCommand("fleet", "backup", file, "--coordinator", url)
+                  .assertStatus(2)
+                  .errors())
+          .contains("expected a file in an existing directory");
+    }
+  }
 
   @ParameterizedTest
   @CsvSource(
