@@ -27,6 +27,11 @@ class InterceptionPolicyTest {
         .hasMessageContaining("'java.base/java.nio' in openPackages: expected a package");
   }
 
+  @Test
+  void skipsAByteOrderMark() throws IOException {
+    assertThat(parsePolicy("\uFEFFsharedClasses=a.B\r\n").sharedClasses()).containsExactly("a.B");
+  }
+
   private static InterceptionPolicy parsePolicy(String text) throws IOException {
     return InterceptionPolicy.readPolicy(List.of(text.getBytes(StandardCharsets.UTF_8)));
   }
