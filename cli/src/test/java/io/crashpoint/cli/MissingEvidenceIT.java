@@ -131,7 +131,9 @@ class MissingEvidenceIT {
                 .assertStatus(3)
                 .output())
         .contains("the system properties [replica.fast, store.strict]");
-    launcher.runCommand("replay", file, "--target", "raft").assertStatus(0);
+    // A build that no longer names an option may compute its name.
+    launcher.runCommand("replay", file, "--target", "raft").assertStatus(3);
+    recorder.runCommand("replay", file, "--target", "raft").assertStatus(0);
   }
 
   /** No class file holds the name strict_mode. */

@@ -38,6 +38,18 @@ public final class LibraryProperties {
                 .toList());
   }
 
+  /**
+   * Returns {@code neededNames} and the options that {@code build} names. A later build may read
+   * those by a computed name.
+   */
+  static List<String> addNamedOptions(Build build, List<String> neededNames) {
+    List<String> unnamedOptions = listUnnamedOptions(build);
+    return readProperties().keySet().stream()
+        .filter(name -> !TargetProperties.isToolProperty(name))
+        .filter(name -> neededNames.contains(name) || !unnamedOptions.contains(name))
+        .toList();
+  }
+
   static String formatNames(List<String> names) {
     return names.stream()
         .map(name -> URLEncoder.encode(name, StandardCharsets.UTF_8))
