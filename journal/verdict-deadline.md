@@ -46,7 +46,6 @@ It also tells the fleet that a probe or a replay advances, which only their star
 A campaign with a limit of four minutes had one run of 2,000 hours of virtual time. Its verdict, an `error` with that seed, came after 314 s in one process,
 and after 315 s on a fleet of one worker, including the start. The other 2,548 and 2,649 runs were counted.
 
-## What is not bounded
+## Lost workers
 
-- The repetition of a lost worker's runs, each of which gets a minute. A machine's failure may cost time, but no result.
-- A fleet's task that starts over 100 s after the limit. It may have waited for a lost worker.
+A repeated or late task has [the same deadline](bugs/late-fleet-tasks-miss-the-deadline.md). The campaign's clock stands still while no worker executes a task, so an outage still delays the verdict.

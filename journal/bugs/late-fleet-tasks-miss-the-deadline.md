@@ -1,18 +1,23 @@
-# A fleet's late tasks have no deadline
+# A fleet's late tasks had no deadline
 
-- State: open
+- State: fixed
 - Found by: the fix of [short time limits](short-time-limit-has-no-deadline.md)
-- Test: `TaskDeadlineTest.lateTasksOfAFleetMissTheDeadlineBecauseOfOpenBug`
+- Test: `TaskDeadlineTest`, `VerdictDeadlineIT.runsThatStartAfterTheDeadlineAreErrorsWithTheirSeeds`
 
 ## Symptom
 
-A verdict is due two minutes after the limit. On a fleet, it waits for each repeated run of a lost worker, and for each shrinking or confirmation that starts over 100 s after the limit. The verdict is right, but late.
+A verdict is due two minutes after the limit. On a fleet, it waited for each repeated run of a lost worker, and for each shrinking or confirmation that started over 100 s after the limit.
+With one long run whose worker was killed 55 s after the limit, it came after 133 s.
 
 ## Cause
 
-`TaskDeadline` exempts these tasks, so that a machine's failure changes no verdict. A worker cannot tell whether its task waited for a lost worker, or only behind other findings.
+`TaskDeadline` exempted these tasks, so that a machine's failure changed no verdict.
 
 ## Fix
 
-None. The deadline of one process would turn a lost worker's runs into errors, and leave its violations without findings.
-For a worker that is lost near the deadline, one of the two promises must yield. A queue of findings without any loss could be cut off, but the ledger would have to tell each task whether the campaign has repeated an attempt. That was not built.
+Every task has the deadline of one process. A lost worker's runs are repeated until 90 s after the limit, and each one that is left is an `error` with its seed.
+The same case now ends after 109 s.
+
+## Cost
+
+A worker that is lost near the deadline can turn a pass, or a finding, into an error with a seed.

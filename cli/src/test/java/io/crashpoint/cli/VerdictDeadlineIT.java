@@ -91,6 +91,17 @@ class VerdictDeadlineIT {
         .containsPattern("the run of seed s\\S+ outlasted the time limit");
   }
 
+  /** The host requests no stop, as for a task that repeats the runs of a lost worker. */
+  @Test
+  void runsThatStartAfterTheDeadlineAreErrorsWithTheirSeeds() throws Exception {
+    startClock(LIMIT.plusSeconds(100), Duration.ZERO);
+
+    FleetCampaign.Result result = runCampaign("steps: [{write: 3}]");
+
+    assertThat(result.verdict()).isEqualTo(Verdict.ERROR);
+    assertThat(result.terminalReport()).containsPattern("the run of seed s\\S+ is unfinished");
+  }
+
   /** The first task after the search shrinks the finding, and the second confirms it. */
   @ParameterizedTest
   @CsvSource({"1", "2"})

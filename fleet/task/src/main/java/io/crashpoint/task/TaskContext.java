@@ -38,16 +38,6 @@ public interface TaskContext {
     return Duration.ZERO;
   }
 
-  /** Returns whether an earlier attempt at the task has started, as on a worker that was lost. */
-  default boolean isRepeatedAttempt() {
-    return false;
-  }
-
-  /** Returns whether a worker's failure can delay a task. It cannot if one process runs all. */
-  default boolean canLoseWorkers() {
-    return true;
-  }
-
   /**
    * Returns whether the host will drop the result, as after another attempt has finished. The task
    * should then end at once, since the host otherwise ends its JVM.

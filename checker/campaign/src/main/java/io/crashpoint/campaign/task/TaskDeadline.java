@@ -12,28 +12,32 @@ final class TaskDeadline {
   private static final Duration RUN_TIMEOUT = Duration.ofSeconds(60);
   private static final Duration SHRINK_TIMEOUT = Duration.ofSeconds(45);
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(90);
-  private static final Duration MIN_REPLAY_DURATION = Duration.ofSeconds(20);
 
   private final TaskContext context;
   private final Duration timeLimit;
-  private final Duration taskStartTime;
   private volatile Duration runStartTime;
 
   /** The task starts now. */
   TaskDeadline(long timeLimitNanos, TaskContext context) {
     this.context = context;
     timeLimit = Duration.ofNanos(timeLimitNanos);
-    taskStartTime = context.getCampaignTime();
-    runStartTime = taskStartTime;
+    runStartTime = context.getCampaignTime();
   }
 
   void startRun() {
     runStartTime = context.getCampaignTime();
   }
 
-  /** A run that starts after the limit repeats one of a lost worker, and has its own timeout. */
+  /**
+   * A run that starts after the limit repeats one of a lost worker, and may use the replays' time.
+   */
   boolean isRunOverdue() {
-    return isPast(selectLater(timeLimit, runStartTime).plus(RUN_TIMEOUT));
+    return isPast(selectLater(timeLimit, runStartTime).plus(RUN_TIMEOUT)) || isTaskOverdue();
+  }
+
+  /** Returns whether the task must return without any further run or replay. */
+  boolean isTaskOverdue() {
+    return isPast(timeLimit.plus(REPLAY_TIMEOUT));
   }
 
   boolean hasLimitPassed() {
@@ -42,7 +46,7 @@ final class TaskDeadline {
 
   /** Returns whether the search of an included file or of the canary starts no further run. */
   boolean isExtraSearchOverdue() {
-    return !context.isRepeatedAttempt() && isShrinkingOverdue();
+    return isShrinkingOverdue();
   }
 
   /**
@@ -50,7 +54,7 @@ final class TaskDeadline {
    * runs of included files and of the canary.
    */
   boolean isRerunOverdue() {
-    return !context.isRepeatedAttempt() && isPast(timeLimit.plus(RUN_TIMEOUT));
+    return isPast(timeLimit.plus(RUN_TIMEOUT));
   }
 
   /** Returns whether a finding should be reported as far as it has been shrunk. */
@@ -58,20 +62,9 @@ final class TaskDeadline {
     return isPast(timeLimit.plus(SHRINK_TIMEOUT));
   }
 
-  /**
-   * Returns whether the task should give up even the replays that its result needs. A worker's
-   * failure must not change the verdict, so on a fleet a repeated attempt may finish. So may a task
-   * that starts too late to keep the deadline, since it may have waited for such an attempt.
-   */
+  /** Returns whether the task should give up even the replays that its result needs. */
   boolean isReplayOverdue() {
-    Duration endTime = timeLimit.plus(REPLAY_TIMEOUT);
-    if (!context.canLoseWorkers()) {
-      return isPast(endTime);
-    }
-    return isAbandoned()
-        || (!context.isRepeatedAttempt()
-            && taskStartTime.compareTo(endTime.plus(MIN_REPLAY_DURATION.dividedBy(2))) < 0
-            && isPast(selectLater(endTime, taskStartTime.plus(MIN_REPLAY_DURATION))));
+    return isAbandoned() || isTaskOverdue();
   }
 
   /** A search ignores this: it could only leave its run's thread behind, which may never end. */

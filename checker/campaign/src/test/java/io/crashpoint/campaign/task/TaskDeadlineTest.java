@@ -13,23 +13,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TaskDeadlineTest {
   private static final class ManualClock implements TaskContext {
     long seconds;
-    boolean repeated;
     boolean abandoned;
-    boolean local;
-
-    @Override
-    public boolean canLoseWorkers() {
-      return !local;
-    }
 
     @Override
     public boolean isAbandoned() {
       return abandoned;
-    }
-
-    @Override
-    public boolean isRepeatedAttempt() {
-      return repeated;
     }
 
     @Override
@@ -62,7 +50,7 @@ class TaskDeadlineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0, 1061", "1000, 1050, 1111", "10, 0, 71", "-1, 0, -1"})
+  @CsvSource({"1000, 0, 1061", "1000, 1020, 1081", "1000, 1050, 1091", "10, 0, 71", "-1, 0, -1"})
   void aRunGetsAMinuteAfterTheLimit(long limitSeconds, long startSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, startSeconds, TaskDeadline::isRunOverdue))
         .isEqualTo(expectedSeconds);
@@ -76,44 +64,24 @@ class TaskDeadlineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0, 1091", "1000, 1095, 1116", "1000, 1100, -1", "10, 0, 101", "-1, 0, -1"})
-  void replaysEndOnlyIfThatKeepsTheDeadline(
+  @CsvSource({"1000, 0, 1091", "1000, 1080, 1091", "1000, 1100, 1100", "10, 0, 101", "-1, 0, -1"})
+  void replaysEndWheneverTheirTaskStarts(
       long limitSeconds, long startSeconds, long expectedSeconds) {
     assertThat(findOverdueSeconds(limitSeconds, startSeconds, TaskDeadline::isReplayOverdue))
         .isEqualTo(expectedSeconds);
   }
 
   @Test
-  void localTaskThatStartsAfterTheDeadlineIsOverdue() {
+  void taskThatStartsAfterTheDeadlineIsOverdue() {
     ManualClock clock = new ManualClock();
-    clock.local = true;
     clock.seconds = 1_200;
     assertThat(new TaskDeadline(Duration.ofSeconds(1_000).toNanos(), clock).isReplayOverdue())
         .isTrue();
   }
 
-  /** Both should be overdue 120 s after the limit. */
-  @Test
-  void lateTasksOfAFleetMissTheDeadlineBecauseOfOpenBug() {
-    assertThat(findOverdueSeconds(1_000, 1_100, TaskDeadline::isRunOverdue)).isGreaterThan(1_120);
-    assertThat(findOverdueSeconds(1_000, 1_100, TaskDeadline::isReplayOverdue)).isEqualTo(-1);
-  }
-
-  @Test
-  void repeatedAttemptFinishesItsReplays() {
-    ManualClock clock = new ManualClock();
-    clock.repeated = true;
-    clock.seconds = 1_080;
-    TaskDeadline deadline = new TaskDeadline(Duration.ofSeconds(1_000).toNanos(), clock);
-    clock.seconds = 2_000;
-    assertThat(deadline.isReplayOverdue()).isFalse();
-    assertThat(deadline.isRerunOverdue()).isFalse();
-  }
-
   @Test
   void abandonedTaskEndsItsReplaysButLeavesNoRunBehind() {
     ManualClock clock = new ManualClock();
-    clock.repeated = true;
     clock.abandoned = true;
     TaskDeadline deadline = new TaskDeadline(Long.MAX_VALUE, clock);
     assertThat(deadline.isReplayOverdue()).isTrue();

@@ -240,11 +240,6 @@ public final class ExecutorMain {
     }
 
     @Override
-    public boolean isRepeatedAttempt() {
-      return lease.attempt() > 1;
-    }
-
-    @Override
     public List<FailedStep> listFailedSteps() {
       return lease.failedSteps();
     }
