@@ -25,12 +25,14 @@ public final class SqliteDatabase implements Database {
     try {
       connection = openLedgerFile(url);
       Transaction statements = createTransaction(connection, Transaction.Interceptor.NONE);
-      statements
-          .queryFirst("PRAGMA database_list", row -> row.getString("file"))
-          .filter(file -> !file.isEmpty())
-          .ifPresent(SqliteDatabase::restrictAccess);
+      String file =
+          statements.queryFirst("PRAGMA database_list", row -> row.getString("file")).orElse("");
       // EXTRA also syncs the deletion of the journal, which is the commit.
       statements.executeUpdate("PRAGMA synchronous = EXTRA");
+      if (!file.isEmpty()) {
+        restrictAccess(file);
+        SqliteFiles.removeWriteAheadLog(Path.of(file), statements);
+      }
       String mode =
           statements
               .queryFirst("PRAGMA journal_mode = DELETE", row -> row.getString(1))
@@ -44,7 +46,7 @@ public final class SqliteDatabase implements Database {
                 + mode
                 + ", expected delete; name a file");
       }
-    } catch (SQLException exception) {
+    } catch (SQLException | IOException exception) {
       throw new LedgerException(location, exception);
     }
   }

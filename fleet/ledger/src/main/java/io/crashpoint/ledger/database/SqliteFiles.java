@@ -1,5 +1,6 @@
 package io.crashpoint.ledger.database;
 
+import io.crashpoint.launcher.AtomicFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URLDecoder;
@@ -10,6 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,7 @@ public final class SqliteFiles {
   private static final int WRITE_VERSION_OFFSET = 18;
 
   private static final String LOG_SUFFIX = "-wal";
+  private static final String APPLIED_LOG_SUFFIX = "-wal-applied";
   private static final List<String> SUFFIXES = List.of("", "-journal", LOG_SUFFIX);
   private static final int MAX_COPY_ATTEMPT_COUNT = 3;
 
@@ -60,11 +63,41 @@ public final class SqliteFiles {
     Path log = Path.of(file.toRealPath() + LOG_SUFFIX);
     if (header.length() > WRITE_VERSION_OFFSET
         && header.charAt(WRITE_VERSION_OFFSET) == 2
-        && !Files.exists(log)) {
+        && !Files.exists(log)
+        && !Files.exists(Path.of(file.toRealPath() + APPLIED_LOG_SUFFIX))) {
       throw new IllegalArgumentException(
           log
               + " does not exist, and may hold the newest campaigns: copy all of ledger.db* again. If the original directory has no such file either, create an empty one");
     }
+  }
+
+  /**
+   * Gives the database {@code file} a rollback journal. SQLite deletes a write-ahead log before it
+   * changes the header. Meanwhile, a marker tells {@link #checkWriteAheadLog} that it was applied.
+   */
+  static void removeWriteAheadLog(Path file, Transaction statements)
+      throws IOException, SQLException {
+    Path marker = Path.of(file + APPLIED_LOG_SUFFIX);
+    if (statements
+        .queryFirst("PRAGMA journal_mode", row -> row.getString(1))
+        .orElseThrow()
+        .equals("wal")) {
+      if (statements.queryFirst("PRAGMA wal_checkpoint(FULL)", row -> row.getInt(1)).orElseThrow()
+          != 0) {
+        throw new SQLException("another process uses " + file + LOG_SUFFIX);
+      }
+      Files.write(marker, new byte[0]);
+      AtomicFiles.syncPath(marker.resolveSibling("."));
+      try {
+        statements.queryFirst("PRAGMA journal_mode = DELETE", row -> row.getString(1));
+      } catch (SQLException failure) {
+        if (Files.exists(Path.of(file + LOG_SUFFIX))) {
+          Files.delete(marker);
+        }
+        throw failure;
+      }
+    }
+    Files.deleteIfExists(marker);
   }
 
   private static String readHeader(Path file) throws IOException {
