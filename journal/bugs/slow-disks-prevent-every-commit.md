@@ -15,7 +15,7 @@ Every request to the Raft node had a timeout of 10 s.
 ## Fix
 
 `RequestTimeout` is twice the duration of the last request of its kind that succeeded, even too late, between 10 and 40 s. A timeout sets it back, so a blocked disk does not prolong it.
-The upper bound stays below the 60 s after which a coordinator takes its cycle for a hang, and exits.
+The upper bound stays below the 60 s after which a coordinator takes a cycle without progress for a hang, and exits.
 
 ## Cost
 

@@ -23,8 +23,7 @@ A failure on a worker that has completed no task of the campaign decides nothing
 A first version ended that rule at the tenth attempt, so eight faulty workers in a row still made an error. Now that attempt counts only on a worker that has delivered a result since its last failure.
 So one run ends at most ten executors that have done useful work.
 
-One case remains. Eight workers in a row deliver results of other campaigns and fail only on this one, while no other worker has a task or a result of it.
-That equals a run which ends every JVM, and only an attempt on every worker could tell them apart.
+[One case remains](workers-that-fail-in-one-campaign-make-errors.md).
 
 ## Cost
 

@@ -432,6 +432,20 @@ final class WorkerFailureTest extends LedgerFixture {
         .containsExactly(new FailedStep("run 1", "exit"));
   }
 
+  /** The last attempt should skip no step: {@link #worker} is healthy, and has had no attempt. */
+  @Test
+  void blamesRunForWorkersThatFailOnlyInOneCampaignBecauseOfOpenBug() {
+    List<TestWorker> faultyWorkers = Stream.generate(TestWorker::new).limit(20).toList();
+    completeOtherCampaign(faultyWorkers);
+    submitCampaign(listTasks(1));
+    worker.exchangeTasks(0);
+    for (TestWorker faulty : faultyWorkers.subList(0, OpenTask.MAX_INCONCLUSIVE_ATTEMPT)) {
+      faulty.completeTasks(Completion.createFailure(faulty.leaseTask(), "killed", "run 1"));
+    }
+    assertThat(faultyWorkers.get(OpenTask.MAX_INCONCLUSIVE_ATTEMPT).leaseTask().failedSteps())
+        .containsExactly(new FailedStep("run 1", "killed"));
+  }
+
   @Test
   void reservesNoDecidingAttemptForStalledWorker() {
     submitCampaign(startSeries());

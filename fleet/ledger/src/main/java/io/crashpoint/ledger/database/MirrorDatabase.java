@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,9 @@ public final class MirrorDatabase implements AutoCloseable {
 
   /** The first failure on this copy since the results were last equal. */
   private @Nullable Exception mirrorFailure;
+
+  /** The {@link System#nanoTime} at which the primary copy made a commit that this one lacks. */
+  private volatile @Nullable Long pendingCommitNanos;
 
   /** {@code connection} must have the content of the primary copy. */
   public MirrorDatabase(Connection connection) {
@@ -62,6 +66,18 @@ public final class MirrorDatabase implements AutoCloseable {
     } catch (SQLException | RuntimeException exception) {
       mirrorFailure = mirrorFailure == null ? exception : mirrorFailure;
     }
+  }
+
+  /** Starts the timer of {@link #getCommitDelayMillis}. The primary copy has just committed. */
+  public void recordCommit() {
+    pendingCommitNanos = System.nanoTime();
+    executor.execute(() -> pendingCommitNanos = null);
+  }
+
+  /** Returns for how long this copy has lacked the last commit, or 0. Any thread may call it. */
+  public long getCommitDelayMillis() {
+    Long startNanos = pendingCommitNanos;
+    return startNanos == null ? 0 : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   /** Waits for all repetitions, and describes any difference. A difference is permanent. */

@@ -5,7 +5,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** What a replica asks of the other members, besides Raft messages. Every call has a timeout. */
 public interface ReplicaPeers {
-  /** Calls {@link FileReplicator#receiveFile} on {@code memberId}. */
+  /**
+   * Calls {@link FileReplicator#receiveFile} on {@code memberId}. A cancellation releases {@code
+   * content}.
+   */
   CompletableFuture<?> pushFile(int memberId, String hash, byte[] content, long retainedVersion);
 
   /** Returns the file {@code hash} of any other member. */

@@ -101,7 +101,8 @@ public final class Coordinator implements AutoCloseable {
       metrics.gauge(
           "crashpoint.replica.leader", replication, own -> own.runsTransactions() ? 1 : 0);
     }
-    watchdog = new CycleWatchdog(dispatcher::getEndedCycleCount);
+    watchdog =
+        new CycleWatchdog(() -> dispatcher.getEndedCycleCount() + replication.getCycleProgress());
     maintenanceLoops =
         List.of(
             new BackgroundLoop("watchdog", 1_000, watchdog::checkCycle),

@@ -28,6 +28,11 @@ public interface Replication {
     return scheduler.runCycle(batch);
   }
 
+  /** Returns a number that changes while the running cycle advances behind other transactions. */
+  default long getCycleProgress() {
+    return 0;
+  }
+
   /** Adds the routes that other coordinators call, and those that forward to the leader. */
   default void addRoutes(JavalinConfig config, Scheduler scheduler) {}
 

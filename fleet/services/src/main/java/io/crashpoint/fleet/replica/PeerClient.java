@@ -55,13 +55,18 @@ final class PeerClient implements ReplicaPeers {
   @Override
   public CompletableFuture<?> pushFile(
       int memberId, String hash, byte[] content, long retainedVersion) {
-    return startRequest(
+    CompletableFuture<HttpResponse<byte[]>> response =
+        startRequest(
             memberId,
             "PUT",
             "files/" + hash + "?retained-version=" + retainedVersion,
             content,
-            TRANSFER_TIMEOUT)
-        .thenApply(PeerClient::checkStatus);
+            TRANSFER_TIMEOUT);
+    CompletableFuture<byte[]> push = response.thenApply(PeerClient::checkStatus);
+    var unused =
+        push.whenComplete(
+            (body, failure) -> response.completeExceptionally(new CancellationException()));
+    return push;
   }
 
   /** Asks all peers at once who has the file, so that one that is paused delays nothing. */

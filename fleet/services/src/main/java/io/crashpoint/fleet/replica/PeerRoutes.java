@@ -21,6 +21,7 @@ final class PeerRoutes {
   private final ReplicatedDatabase database;
   private final AccessToken token;
   private final PeerContacts contacts;
+  private final ForwardedCycles forwardedCycles = new ForwardedCycles();
 
   PeerRoutes(ReplicatedDatabase database, AccessToken token, PeerContacts contacts) {
     this.contacts = contacts;
@@ -57,7 +58,10 @@ final class PeerRoutes {
                 byte[] batch = context.req().getInputStream().readAllBytes();
                 context.result(
                     Codec.encodeValue(
-                        scheduler.apply(Codec.decodeValue(batch, Scheduler.Batch.class))));
+                        forwardedCycles.runCycle(
+                            memberId,
+                            () ->
+                                scheduler.apply(Codec.decodeValue(batch, Scheduler.Batch.class)))));
               } finally {
                 contacts.endRequest(memberId);
               }

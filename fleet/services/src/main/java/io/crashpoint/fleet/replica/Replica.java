@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A coordinator's replica with its network. Every coordinator keeps its own workers, and sends
@@ -61,6 +62,7 @@ public final class Replica implements Replication {
   private final ReplicatedDatabase database;
   private final Ledger ledger;
   private volatile boolean migrated;
+  private volatile @Nullable Thread cycleThread;
 
   /**
    * Starts the replica {@code memberId} of {@code config}, which runs until the process ends.
@@ -155,6 +157,7 @@ public final class Replica implements Replication {
   @Override
   public Scheduler.Cycle runCycle(Scheduler scheduler, Scheduler.Batch batch)
       throws InterruptedException {
+    cycleThread = Thread.currentThread();
     long startNanos = System.nanoTime();
     while (true) {
       Leadership leadership = database.getLeadership();
@@ -174,6 +177,12 @@ public final class Replica implements Replication {
         Thread.sleep(RETRY_DELAY_MILLIS);
       }
     }
+  }
+
+  @Override
+  public long getCycleProgress() {
+    Thread thread = cycleThread;
+    return thread == null ? 0 : database.getQueueProgress(thread);
   }
 
   private Scheduler.Cycle runLocalCycle(Scheduler scheduler, Scheduler.Batch batch) {
