@@ -360,7 +360,8 @@ public final class CoordinatorClient {
           BACKUP_PATH,
           0,
           request ->
-              HttpTransfer.downloadFile(httpClient, request.build(), output, BACKUP_TIMEOUT));
+              HttpTransfer.downloadFile(
+                  httpClient, request.build(), output, BACKUP_TIMEOUT, TRANSFER_TIMEOUT));
     }
     return file;
   }

@@ -29,15 +29,22 @@ public final class HttpTransfer {
   private static final int MAX_LINGERING_BYTES = 64 << 10;
 
   private final ByteArrayOutputStream responseBody = new ByteArrayOutputStream();
+
+  /** The start of the idle timeout. It is in the future while a first byte may take longer. */
   private volatile long progressNanos = System.nanoTime();
 
   private HttpTransfer() {}
 
   /** Appends the body to {@code file} if the status is 200; {@link Response#body} is then empty. */
   static Response downloadFile(
-      HttpClient client, HttpRequest request, OutputStream file, Duration idleTimeout)
+      HttpClient client,
+      HttpRequest request,
+      OutputStream file,
+      Duration firstByteTimeout,
+      Duration idleTimeout)
       throws ExecutionException, TimeoutException, InterruptedException {
     HttpTransfer transfer = new HttpTransfer();
+    transfer.progressNanos = System.nanoTime() + firstByteTimeout.minus(idleTimeout).toNanos();
     Consumer<byte[]> writer =
         chunk -> {
           transfer.recordProgress();
@@ -122,15 +129,13 @@ public final class HttpTransfer {
   private Response waitForResponse(Future<HttpResponse<Void>> future, Duration idleTimeout)
       throws ExecutionException, TimeoutException, InterruptedException {
     while (true) {
-      long startNanos = progressNanos;
+      long idleNanos = Math.max(0, System.nanoTime() - progressNanos);
       try {
         int status =
-            future
-                .get(startNanos + idleTimeout.toNanos() - System.nanoTime(), TimeUnit.NANOSECONDS)
-                .statusCode();
+            future.get(idleTimeout.toNanos() - idleNanos, TimeUnit.NANOSECONDS).statusCode();
         return new Response(status, responseBody.toByteArray());
       } catch (TimeoutException exception) {
-        if (progressNanos == startNanos) {
+        if (System.nanoTime() - progressNanos >= idleTimeout.toNanos()) {
           throw exception;
         }
       }

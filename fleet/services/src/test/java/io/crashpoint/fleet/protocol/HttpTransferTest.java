@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 final class HttpTransferTest {
   private static final int BODY_BYTES = 60;
@@ -69,6 +71,37 @@ final class HttpTransferTest {
         assertThatThrownBy(socket.getInputStream()::readAllBytes)
             .isInstanceOf(SocketTimeoutException.class);
       }
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void downloadWaitsLongerOnlyForItsFirstByte() throws Exception {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          LockSupport.parkNanos(1_500_000_000);
+          exchange.sendResponseHeaders(200, BODY_BYTES);
+          exchange.getResponseBody().write(1);
+          exchange.getResponseBody().flush();
+        });
+    server.start();
+    try {
+      URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+      ByteArrayOutputStream file = new ByteArrayOutputStream();
+      assertThatThrownBy(
+              () ->
+                  HttpTransfer.downloadFile(
+                      HttpClient.newHttpClient(),
+                      HttpRequest.newBuilder(url).build(),
+                      file,
+                      Duration.ofHours(1),
+                      Duration.ofSeconds(1)))
+          .isInstanceOf(TimeoutException.class);
+      assertThat(file.size()).isOne();
+    } finally {
+      server.stop(0);
     }
   }
 
