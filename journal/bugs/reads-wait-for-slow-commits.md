@@ -6,13 +6,12 @@
 
 ## Symptom
 
-With every sync of three coordinators delayed by 3 s, `check` exited with status 3 within 135 s, because its status requests timed out. With 1.5 s it did not.
-With 7 s, one of eight uploads was acknowledged.
+With every sync of three coordinators delayed by 7 s, `check` exited with status 3, and 5 of 11 uploads were acknowledged. With 3 s, it kept contact for 200 s.
 No result is lost, and the same command attaches again.
 
 ## Cause
 
-The leader runs one transaction at a time, and each coordinator always has a cycle queued. So a read waits for three commits, and the client's timeout is 15 s.
+The leader runs one transaction at a time, and each coordinator always has a cycle queued. So a read waits for three commits, and the next request gets 503 after 10 s.
 
 ## Fix
 

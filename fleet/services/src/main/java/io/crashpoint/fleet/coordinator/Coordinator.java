@@ -315,7 +315,8 @@ public final class Coordinator implements AutoCloseable {
    * Cycles fail on a store whose disk was replaced by an empty one, or by one of an older schema.
    */
   private void migrateReplacedLedger() {
-    if (!dispatcher.isCommitting() && replication.runsTransactions()) {
+    // A replica's tables are never replaced, and this would only add to a queue of slow commits.
+    if (replication == Replication.NONE && !dispatcher.isCommitting()) {
       ledger.migrateSchema();
     }
   }
