@@ -1,17 +1,18 @@
-# `fleet backup` waited ten minutes for a leader that paused during the download
+# `fleet backup` waited ten minutes for a paused coordinator
 
 - State: fixed
 - Found by: an independent tester of operations
-- Test: `HttpTransferTest.downloadWaitsLongerOnlyForItsFirstByte`
+- Test: `HttpTransferTest.downloadWaitsLongerOnlyForItsFirstByte`, `backupIsNotRequestedFromCoordinatorThatDoesNotAnswer`
 
 ## Symptom
 
-The command succeeded after 604 s. Through a follower, it took about 5 s.
+With the leader paused during the download, the command succeeded after 604 s. It also waited if it picked a paused follower.
 
 ## Cause
 
-The timeout that allows for the leader's snapshot also applied between two bytes.
+The timeout that allows for the leader's snapshot also applied between two bytes, and to a coordinator that answered nothing.
 
 ## Fix
 
-After the first byte, the timeout is 60 s, as for any other transfer. Before it, a paused leader still costs ten minutes.
+The client first probes `/health` for 15 s. After the first byte, the timeout is 60 s, as for any other transfer.
+A coordinator that pauses between the probe and the first byte still costs ten minutes.

@@ -359,9 +359,11 @@ public final class CoordinatorClient {
       sendRequest(
           BACKUP_PATH,
           0,
-          request ->
-              HttpTransfer.downloadFile(
-                  httpClient, request.build(), output, BACKUP_TIMEOUT, TRANSFER_TIMEOUT));
+          request -> {
+            HttpTransfer.probeServer(httpClient, request.build().uri(), READ_TIMEOUT);
+            return HttpTransfer.downloadFile(
+                httpClient, request.build(), output, BACKUP_TIMEOUT, TRANSFER_TIMEOUT);
+          });
     }
     return file;
   }

@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -55,6 +56,13 @@ public final class HttpTransfer {
           }
         };
     return transfer.runRequest(client, request, writer, idleTimeout, false);
+  }
+
+  /** Returns once the coordinator of {@code apiUrl} answers {@code /health}, with any status. */
+  static void probeServer(HttpClient client, URI apiUrl, Duration timeout)
+      throws ExecutionException, TimeoutException, InterruptedException {
+    sendRequest(
+        client, HttpRequest.newBuilder(apiUrl.resolve("../health")), "GET", new byte[0], timeout);
   }
 
   static Response sendRequest(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.crashpoint.launcher.AccessToken;
 import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,11 +14,14 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 final class HttpTransferTest {
   private static final int BODY_BYTES = 60;
@@ -100,6 +104,27 @@ final class HttpTransferTest {
                       Duration.ofSeconds(1)))
           .isInstanceOf(TimeoutException.class);
       assertThat(file.size()).isOne();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void backupIsNotRequestedFromCoordinatorThatDoesNotAnswer(@TempDir Path directory)
+      throws Exception {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext("/health", exchange -> exchange.close());
+    server.createContext("/v1/backup", exchange -> exchange.sendResponseHeaders(200, -1));
+    server.start();
+    try {
+      CoordinatorClient client =
+          new CoordinatorClient(
+              List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
+              AccessToken.readOrCreateFile(directory.resolve("token")),
+              null,
+              "checker");
+      assertThatThrownBy(() -> client.downloadBackup(directory.resolve("backup")))
+          .hasMessageContaining("did not answer");
     } finally {
       server.stop(0);
     }
