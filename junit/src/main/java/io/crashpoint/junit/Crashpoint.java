@@ -35,6 +35,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,8 @@ public final class Crashpoint implements AutoCloseable {
         TargetVerifier.verifyBundle(
             build.bundle(),
             TargetVerifier.DEFAULT_RUN_COUNT,
-            outputDirectory,
+            // Other tests verify other adapters with the same checks.
+            outputDirectory.resolve(build.id()),
             file -> "crashpoint.replayFinding(Path.of(\"" + file + "\"))");
     if (results.stream().anyMatch(CheckResult::isFailed)) {
       throw new AssertionError(
@@ -151,14 +153,14 @@ public final class Crashpoint implements AutoCloseable {
     for (ReportedFinding reported : report.findings()) {
       for (Map.Entry<String, StoredText> file : reported.evidence().files().entrySet()) {
         DurableFiles.writeFile(
-            outputDirectory.resolve(file.getKey()),
+            locateFindingFile(reported).resolveSibling(file.getKey()),
             new ByteArrayInputStream(file.getValue().readText().getBytes(StandardCharsets.UTF_8)),
             UUID.randomUUID() + ".partial");
       }
     }
     for (ReportedFinding reported : report.findings()) {
       if (report.isBlocking(reported)) {
-        throw new ViolationError(reported.finding().violation(), reported.file());
+        throw new ViolationError(reported.finding().violation(), locateFindingFile(reported));
       }
     }
     if (report.getVerdict() == Verdict.KNOWN_VIOLATIONS) {
@@ -172,6 +174,18 @@ public final class Crashpoint implements AutoCloseable {
               .collect(Collectors.joining("; ", "the campaign is undecided: ", "")));
     }
     return report.totals();
+  }
+
+  /**
+   * Another test can find the same id with another adapter or scenario, so the directory is named
+   * by a hash of the file's text.
+   */
+  private Path locateFindingFile(ReportedFinding reported) {
+    String name = String.valueOf(reported.file().getFileName());
+    String text = Objects.requireNonNull(reported.evidence().files().get(name)).readText();
+    return outputDirectory
+        .resolve(UUID.nameUUIDFromBytes(text.getBytes(StandardCharsets.UTF_8)).toString())
+        .resolve(name);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.crashpoint.junit;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -35,6 +36,22 @@ class GateTest {
       }
       return directory.resolve(SavedBuilds.formatDirectory(classPath.getBundle().computeBuildId()));
     }
+  }
+
+  @Test
+  void aLaterFindingWithTheSameIdKeepsTheEarlierFile(Crashpoint crashpoint) throws IOException {
+    Path campaign = writeCampaign();
+    ViolationError first =
+        catchThrowableOfType(ViolationError.class, () -> crashpoint.checkCampaign(campaign));
+    Files.writeString(campaign, Files.readString(campaign) + "seed: 77\n");
+    ViolationError second =
+        catchThrowableOfType(ViolationError.class, () -> crashpoint.checkCampaign(campaign));
+
+    assertThat(second.getFindingFile().getFileName())
+        .isEqualTo(first.getFindingFile().getFileName());
+    assertThat(second.getViolation().message()).isNotEqualTo(first.getViolation().message());
+    assertThatThrownBy(() -> crashpoint.replayFinding(first.getFindingFile()))
+        .hasMessage(first.getMessage());
   }
 
   @Test
