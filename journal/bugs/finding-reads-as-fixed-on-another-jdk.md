@@ -16,5 +16,4 @@ A finding file recorded its build and its `-D` options, but not its JDK.
 
 The file has `finding.jdk`, the feature release. On another one, a pass is inconclusive for `replay`, `--bisect`, `--baseline` and `saved_findings`. A violation still counts, and `confirm` records the running JDK.
 
-The cost is that a real fix is confirmed only on the recorded release, also in a fleet whose workers have several. Searching the jars for `java.version` was rejected by argument:
-a library can also tell releases apart by reflection or by a caught linkage error.
+The cost is that a real fix is confirmed only on the recorded release, also in a fleet whose workers have several. [That now holds only for a build that can tell releases apart](real-fix-is-inconclusive-on-another-jdk.md).

@@ -20,4 +20,4 @@ Only in part. `user.name` and `os.version` are constants, and [the digits of num
 
 The last digits of a format such as `%.20f` or of a `DecimalFormat` also differ. The JDK computes them in classes that the sandbox does not rewrite.
 
-A finding file [records its JDK](finding-reads-as-fixed-on-another-jdk.md), so such a difference cannot make it read as fixed. A seed records none.
+A finding file [records its JDK](finding-reads-as-fixed-on-another-jdk.md), so a library that reads the version cannot make it read as fixed. A seed records none.

@@ -185,6 +185,8 @@ class MissingEvidenceIT {
                 .output())
         .contains("found on JDK " + (release + 1));
     launcher.runCommand("replay", file, "--library", library).assertStatus(0);
+    // This build cannot tell the two releases apart.
+    launcher.runCommand("replay", "other-jdk.yaml", "--target", "raft").assertStatus(0);
   }
 
   private Launcher createJobLauncher(int jobNumber) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.crashpoint.explorer.verification.CheckResult;
 import io.crashpoint.model.Verdict;
 import io.crashpoint.raft.RaftNode;
+import io.crashpoint.scenario.seed.SeedToken;
 import io.crashpoint.targets.raft.RaftTarget;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,17 @@ class CrashpointTest {
       assertThatThrownBy(() -> crashpoint.replayFinding(file))
           .hasMessageContaining("did not recur");
     }
+  }
+
+  /** The test's class path holds jars that read the JDK's version, but the target uses none. */
+  @Test
+  void findingOfAnotherJdkPassesOnALibraryWithoutProbes(Crashpoint crashpoint) throws IOException {
+    Path file =
+        writeFile(
+            "simulation_version: %d\nfinding: {jdk: '%d'}\nscenario_seed: 1\nsteps: [settle]"
+                .formatted(SeedToken.VERSION, Runtime.version().feature() + 1));
+
+    assertThat(crashpoint.replayFinding(file).verdict()).isEqualTo(Verdict.PASS);
   }
 
   @Test

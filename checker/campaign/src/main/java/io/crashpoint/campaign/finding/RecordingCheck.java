@@ -1,6 +1,7 @@
 package io.crashpoint.campaign.finding;
 
 import io.crashpoint.campaign.library.Build;
+import io.crashpoint.campaign.library.JdkProbeScanner;
 import io.crashpoint.campaign.library.LibraryProperties;
 import io.crashpoint.scenario.config.CampaignConfig;
 import io.crashpoint.scenario.config.Option;
@@ -42,12 +43,16 @@ public final class RecordingCheck {
           "the finding did not recur, but it was found with the system properties %s, which now are unset or have other values; pass the same -D options, or remove finding.%s from the file"
               .formatted(changedNames, Build.PROPERTIES_KEY));
     }
-    // A library can select its code by the JDK, also through reflection or a multi-release jar.
     String recordedJdk = config.finding().getOrDefault(Build.JDK_KEY, Build.getJdkRelease());
-    if (!recordedJdk.equals(Build.getJdkRelease())) {
+    // A build that cannot tell two releases apart also passes on the recorded one.
+    Optional<String> probingClass =
+        recordedJdk.equals(Build.getJdkRelease())
+            ? Optional.empty()
+            : JdkProbeScanner.findProbingClass(build.bundle());
+    if (probingClass.isPresent()) {
       return Optional.of(
-          "the finding did not recur on JDK %s, but it was found on JDK %s; use that JDK, run 'crashpoint confirm' on a build with the bug, or remove finding.%s from the file"
-              .formatted(Build.getJdkRelease(), recordedJdk, Build.JDK_KEY));
+          "the finding did not recur on JDK %s, but it was found on JDK %s, and %s can select its code by the JDK; use that JDK, run 'crashpoint confirm' on a build with the bug, or remove finding.%s from the file"
+              .formatted(Build.getJdkRelease(), recordedJdk, probingClass.get(), Build.JDK_KEY));
     }
     if (build.id().equals(config.finding().get("build"))) {
       return Optional.of(
