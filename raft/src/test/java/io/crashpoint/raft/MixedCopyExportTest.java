@@ -21,7 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Exports of a copy whose {@code acknowledged-index} was copied after a change of leader. */
+/** Exports and starts of a copy that has one file from after a change of leader. */
 class MixedCopyExportTest {
   private static final int A = 0;
   private static final int B = 1;
@@ -108,6 +108,28 @@ class MixedCopyExportTest {
     assertExportRefused(damaged);
     assertThat(exportDirectories(damaged, cluster.getDirectory(B)))
         .isEqualTo(cluster.getDirectory(B));
+  }
+
+  @Test
+  void commitIndexOfLaterHardStateDoesNotCommitReplacedEntries() throws IOException {
+    proposeUncommittedEntries();
+    TestFiles.copyTree(cluster.getDirectory(A), copy);
+    electSuccessor();
+    cluster.setIsolated(A, false);
+    cluster.awaitText(A, "ab");
+    cluster.stopNode(A);
+    cluster.startNode(A);
+    cluster.waitUntilConfirmed(A);
+    cluster.stopNode(A);
+    copyFile(A, "hard-state");
+    TestFiles.replaceTree(copy, cluster.getDirectory(A));
+
+    TestCluster.Member member = cluster.startLostNode(A);
+    cluster.writeText("c");
+
+    cluster.waitUntilConfirmed(A);
+    assertThat(member.failure).isNull();
+    cluster.awaitText(A, "abc");
   }
 
   /** Release 0.5.0 accepts only the versions 1 and 2 of the hard state. */
