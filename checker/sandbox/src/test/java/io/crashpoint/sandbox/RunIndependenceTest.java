@@ -47,7 +47,16 @@ class RunIndependenceTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"get", "getOrDefault", "containsKey", "clear", "serialize"})
+  @ValueSource(
+      strings = {
+        "get",
+        "getOrDefault",
+        "containsKey",
+        "remove",
+        "putIfAbsent",
+        "clear",
+        "serialize"
+      })
   void unlistedPropertyBehavesAsAnEntryOfTheMap(String operation) throws Exception {
     try (LoadedTarget target = loadTarget()) {
       assertThat(

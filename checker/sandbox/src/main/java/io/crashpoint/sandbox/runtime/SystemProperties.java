@@ -5,6 +5,7 @@ import java.util.AbstractSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
@@ -58,6 +59,9 @@ public final class SystemProperties {
     private final transient Set<String> assignedNames;
     private transient boolean isCleared;
 
+    /** The unlisted names that were removed. A clone shares the set, so a removal copies it. */
+    private transient Set<Object> removedNames = Set.of();
+
     ProcessProperties(TargetProperties targetProperties, Set<String> assignedNames) {
       this.targetProperties = targetProperties;
       this.assignedNames = assignedNames;
@@ -93,9 +97,29 @@ public final class SystemProperties {
     }
 
     private @Nullable String findUnlistedValue(String name) {
-      return isCleared || listedNames.contains(name) || assignedNames.contains(name)
+      return isCleared
+              || removedNames.contains(name)
+              || listedNames.contains(name)
+              || assignedNames.contains(name)
           ? null
           : targetProperties.getProperty(name);
+    }
+
+    @Override
+    public synchronized @Nullable Object putIfAbsent(Object key, Object value) {
+      Object oldValue = get(key);
+      return oldValue == null ? super.putIfAbsent(key, value) : oldValue;
+    }
+
+    @Override
+    public synchronized @Nullable Object remove(Object key) {
+      Object oldValue = get(key);
+      super.remove(key);
+      if (containsKey(key)) {
+        removedNames = new HashSet<>(removedNames);
+        removedNames.add(key);
+      }
+      return oldValue;
     }
 
     @Override
