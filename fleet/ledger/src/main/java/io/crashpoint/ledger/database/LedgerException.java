@@ -9,8 +9,12 @@ public final class LedgerException extends IllegalStateException {
         "ledger "
             + location
             + ": "
-            + cause.getMessage()
-            + (cause.getCause() == null ? "" : ": " + cause.getCause().getMessage()),
+            + describeCause(cause)
+            + (cause.getCause() == null ? "" : ": " + describeCause(cause.getCause())),
         cause);
+  }
+
+  private static String describeCause(Throwable cause) {
+    return cause.getMessage() == null ? cause.getClass().getName() : cause.getMessage();
   }
 }

@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -453,12 +452,7 @@ public final class CoordinatorClient {
         timeoutCountsByPath.merge(path, 1, Integer::sum);
       }
       rotation.recordFailure(url);
-      throw new IOException(
-          "coordinator "
-              + url
-              + " did not answer: "
-              + Objects.requireNonNullElse(exception.getCause(), exception),
-          exception);
+      throw new IOException(HttpTransfer.describeFailure(url, exception), exception);
     }
     int status = response.status();
     if (status == 200) {

@@ -10,6 +10,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -79,6 +80,17 @@ public final class HttpTransfer {
         transfer::addChunk,
         idleTimeout,
         method.equals("POST") && body.length <= MAX_LINGERING_BYTES);
+  }
+
+  /** Returns the message for an {@code exception} of a request to the coordinator {@code url}. */
+  static String describeFailure(URI url, Exception exception) {
+    String cause = Objects.requireNonNullElse(exception.getCause(), exception).toString();
+    // A TLS server answers a plain request with a binary alert.
+    return "http".equalsIgnoreCase(url.getScheme()) && cause.contains("status line")
+        ? "coordinator "
+            + url
+            + " sent no valid HTTP response; if it has a certificate, use https://"
+        : "coordinator " + url + " did not answer: " + cause;
   }
 
   private Response runRequest(
