@@ -126,6 +126,16 @@ class FailureStatusIT {
   }
 
   @Test
+  void aRunThatExhaustsTheHeapNamesTheEstimatedSize() throws IOException {
+    Files.writeString(
+        directory.resolve("large.yaml"), "{runs: 1, full_size: true, traffic: {value_bytes: 1MB}}");
+    Launcher launcher = new Launcher(directory, Map.of("JAVA_OPTS", "-Xmx64m"));
+
+    assertThat(launcher.runCommand("check", "large.yaml").assertStatus(3).output())
+        .containsPattern("one run may need a heap of \\d+ MiB");
+  }
+
+  @Test
   void everyLineOfJavaOptsReachesTheJvm() {
     String options = "-Xmx1g\r\n\n-Draft.mode=fast\n-XshowSettings:properties\n";
     Launcher launcher = new Launcher(directory, Map.of("JAVA_OPTS", options));

@@ -88,6 +88,13 @@ public record HeapEstimate(long runBytes) {
         .reduce(0L, Math::max);
   }
 
+  /** Returns a clause that names the estimate if it exceeds {@code heapBytes}, or else nothing. */
+  String describeShortfall(long heapBytes) {
+    return runBytes > heapBytes
+        ? "; one run may need a heap of " + ((runBytes >> 20) + 1) + " MiB"
+        : "";
+  }
+
   /** Returns how many runs fit in {@code heapBytes}, from 1 to {@code maxThreadCount}. */
   public int limitThreadCount(int maxThreadCount, long heapBytes) {
     return (int) Math.max(1, Math.min(maxThreadCount, heapBytes / runBytes));
