@@ -19,7 +19,7 @@ The export bounded the terms of the missing entries by the hard state and the lo
 
 Version 3 of `acknowledged-index` records the entry's term. The bound is the highest term in any file, and `markLost` keeps it.
 If the term is unknown, as in the files of 0.5.0, only a log that reaches the acknowledged index replaces the missing entries.
-That log may still be a deposed leader's, and no file of such a copy shows it. Of 2,291 exports of mixed copies of 0.5.0, 16 lacked writes; of 4,149 of this release, none did.
+That log [may still be a deposed leader's](export-of-old-running-copy-lacks-writes.md). Of 9,632 exports of mixed copies of this release, none lacked a write.
 
 Requiring that of every log would need no new format. It would miss the two other cases, and refuse a deposed leader whose damage loses nothing.
 

@@ -76,6 +76,19 @@ class MixedCopyExportTest {
     assertExportRefused(copy, cluster.getDirectory(A));
   }
 
+  /** The export should be refused: the log of A lacks the acknowledged write "b". */
+  @Test
+  void deposedLeaderReplacesMissingEntriesOfVersionTwoBecauseOfOpenBug() throws IOException {
+    TestFiles.copyTree(cluster.getDirectory(B), copy);
+    proposeUncommittedEntries();
+    electSuccessor();
+    cluster.close();
+    copyFile(B, "acknowledged-index");
+    LegacyDirectories.convertToVersionTwo(copy);
+
+    assertThat(exportDirectories(copy, cluster.getDirectory(A))).isEqualTo(cluster.getDirectory(A));
+  }
+
   @Test
   void copiedEntriesThatSuccessorReplacedDoNotHideMissingEntries() throws IOException {
     proposeUncommittedEntries();
