@@ -121,6 +121,28 @@ class SecondPassTest {
     assertThat(Set.copyOf(runKeys)).isNotEmpty().hasSizeLessThan(runKeys.size());
   }
 
+  /** The cluster damages no disk before the first saved entry. */
+  @Test
+  void clusterAndRecoveryAloneAgreeUnderTheCorruptModel() {
+    RunExecutor executor = createExecutor(CORRECT, CONFIG + "disk: {model: corrupt}");
+    Schedule fresh = Schedule.createFresh(0, 1);
+    List<CorpusCandidate> crashes =
+        executor.executeRun(new RunTask(1, fresh, 0), new SearchState()).corpusCandidates();
+
+    assertThat(crashes)
+        .isNotEmpty()
+        .allSatisfy(
+            crash -> {
+              RunTask task =
+                  new RunTask(
+                      2,
+                      fresh.withFault(crash.fault(), null),
+                      CorpusCandidate.SINGLE_CRASH.classHash());
+              RunResult result = executor.executeRun(task, new SearchState());
+              assertThat(result.crashPoints().auditDifferences()).isZero();
+            });
+  }
+
   /** Each run of an upgrade has a view of its own. */
   @Test
   void viewsOfABuildShareItsInstrumentedCopy() {
