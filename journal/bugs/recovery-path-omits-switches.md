@@ -18,4 +18,4 @@ Second crashes share a run if their recoveries take equal paths. Only conditiona
 The instrumented copy also records the operand of each switch, and each such handler. They are no coverage sites, so the ranking of suspects is unchanged.
 The mutant is caught with that seed, and the good library's deciding case has 5,011 runs before and after. Other libraries were not measured.
 
-A `finally` has no probe, since its exception goes on to another handler. Dependencies, workloads and methods above 4,000 instructions [still have none](recovery-path-omits-workloads.md).
+A `finally` has no probe, since its exception goes on to another handler. Dependencies, workloads and methods above 4,000 instructions [got theirs later](recovery-path-omits-workloads.md).

@@ -5,6 +5,9 @@ public enum CoverageLevel {
   NONE,
   /** Handlers, storage calls, and the branches of recovery code. */
   SEARCH,
-  /** Also every other branch, the entry of every method, switches and handlers of Throwable. */
+  /**
+   * Also every other branch, the entry of every method, switches and handlers of Throwable. The
+   * adapter and the dependencies get {@link LibraryCoverage#addPathProbes path probes}.
+   */
   FULL
 }

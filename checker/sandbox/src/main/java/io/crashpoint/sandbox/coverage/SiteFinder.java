@@ -49,10 +49,13 @@ final class SiteFinder {
   /** Returns the sites of {@code method} in code order, by the instruction that each precedes. */
   static Map<AbstractInsnNode, CoverageSite> findSites(
       ClassNode owner, MethodNode method, CoverageLevel level) {
+    return canHoldProbes(method) ? findSitesOfAnyLength(owner, method, level) : Map.of();
+  }
+
+  /** Like {@link #findSites}, but the probes of the result may not fit into {@code method}. */
+  static Map<AbstractInsnNode, CoverageSite> findSitesOfAnyLength(
+      ClassNode owner, MethodNode method, CoverageLevel level) {
     Map<AbstractInsnNode, CoverageSite> sites = new LinkedHashMap<>();
-    if (!canHoldProbes(method)) {
-      return sites;
-    }
     Map<LabelNode, String> caughtTypes = new HashMap<>();
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
       // The compiler catches any exception for finally, and Throwable for try-with-resources.
@@ -108,9 +111,6 @@ final class SiteFinder {
    */
   static List<AbstractInsnNode> findCaseInstructions(MethodNode method) {
     List<AbstractInsnNode> instructions = new ArrayList<>();
-    if (!canHoldProbes(method)) {
-      return instructions;
-    }
     Set<LabelNode> handlers = new HashSet<>();
     for (TryCatchBlockNode block : method.tryCatchBlocks) {
       if ("java/lang/Throwable".equals(block.type)) {

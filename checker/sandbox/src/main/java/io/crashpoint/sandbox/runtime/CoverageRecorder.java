@@ -88,12 +88,25 @@ public final class CoverageRecorder {
     }
   }
 
-  /** Records the {@code operand} of a switch, or with 0 a handler of Throwable. */
+  /** Records the {@code operand} of a switch, or with 0 the execution of an instruction. */
   public static void recordCase(int operand, long instructionHash) {
     LongConsumer listener = getCurrent().caseListener;
     if (listener != null && isInRun()) {
       listener.accept(Digests.combine(instructionHash, operand));
     }
+  }
+
+  /** Records whether a jump that has no site is taken. {@code takenOutcomes} is a bit mask. */
+  public static void recordIntJump(int left, int right, int takenOutcomes, long instructionHash) {
+    int outcome = EQUAL + Integer.signum(Integer.compare(left, right));
+    recordCase((takenOutcomes >> outcome) & 1, instructionHash);
+  }
+
+  /** Like {@link #recordIntJump}, for a comparison of references. */
+  @SuppressWarnings("ReferenceEquality") // The instrumented instruction compares references.
+  public static void recordReferenceJump(
+      @Nullable Object left, @Nullable Object right, int takenOutcomes, long instructionHash) {
+    recordIntJump(left == right ? 0 : 1, 0, takenOutcomes, instructionHash);
   }
 
   public static void recordInts(int left, int right, int siteIndex) {
