@@ -28,6 +28,16 @@ class ProgressUnderLoadIT {
   }
 
   @Test
+  void differentSnapshotsQueuedDuringAFaultCountAsOneInstall() {
+    String script =
+        "scenario_seed: 1, steps: [{elect: A}, {write: 1}, {block: {from: A, to: C}}, %s settle_under_load]"
+            .formatted("{write: 3}, {snapshot: A}, {wait: 120ms}, ".repeat(12));
+    try (Build build = ScriptRuns.loadBuild("jgroups-raft")) {
+      WorkloadExample.assertPass(ScriptRuns.runScript(build, script));
+    }
+  }
+
+  @Test
   void sofaJraftRunsUnderLoadHaveTheDefaultCatchUpMargin() {
     try (Build build = ScriptRuns.loadBuild("sofajraft")) {
       CampaignConfig config = ConfigReader.parse("load.yaml", "traffic: {load_percent: 100}");

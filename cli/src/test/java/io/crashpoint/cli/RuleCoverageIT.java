@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crashpoint.campaign.library.Build;
 import io.crashpoint.model.coverage.Precondition;
 import io.crashpoint.simulator.coverage.CoverageTable;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -52,8 +53,6 @@ class RuleCoverageIT {
           "cluster: {voters: 4}, steps: [{elect: A}, {write: 5}, check_steady_state]",
           "steps: [{elect: A}, {write: 5}, {snapshot: A}, {isolate: C}, {settle_majority: C}, {settle_successor: B}]",
           "steps: [{elect: A}, {write: 5}, {isolate: C}, {write: 5}, {settle_under_load: [A, B, C, D]}]",
-          // On jgroups-raft, a lagging node stalls under load (J26), which is no coverage.
-          "steps: [{elect: A}, {write: 5}, {catch_up: all}, {settle_under_load: [A, B]}]",
           """
           steps: [{elect: A}, {write: 5}, {catch_up: all}, {wait: 1s},
             {crash: {nodes: B, kind: process-kill, at_call: 2, downtime: 1s}}, {write: 1}, {wait: 200ms},
@@ -67,6 +66,9 @@ class RuleCoverageIT {
           "steps: [{elect: A}, start_cycle, {write: 5}, repeat_cycle]",
           "snapshot: {interval: 10}, steps: [{elect: A}, start_cycle, {write: 5}, {repeat_cycle: {compact: false}}]");
 
+  private static final String LOAD_WITHOUT_LAG_SCRIPT =
+      "steps: [{elect: A}, {write: 5}, {catch_up: all}, {settle_under_load: [A, B]}]";
+
   private static final String GROUP_SCRIPT =
       "cluster: {groups: 2}, steps: [{write: 1}, {delete_group: 1}, {crash: {nodes: A, kind: process-kill}}]";
 
@@ -76,8 +78,13 @@ class RuleCoverageIT {
     // These libraries recover inside startNode, at one instant, so no input can arrive meanwhile.
     List<String> expectedIds =
         Set.of("kafka", "jgroups-raft").contains(target) ? List.of("input-in-recovery") : List.of();
+    List<String> scripts = new ArrayList<>(SCRIPTS);
+    if (target.equals("jgroups-raft")) {
+      // Its lagging node stalls under load (J26), which is no coverage.
+      scripts.add(LOAD_WITHOUT_LAG_SCRIPT);
+    }
 
-    assertThat(listRows(target, SCRIPTS))
+    assertThat(listRows(target, scripts))
         .filteredOn(row -> row.state() == CoverageTable.State.NOT_COVERED)
         .extracting(CoverageTable.Row::id)
         .isEqualTo(expectedIds);

@@ -57,6 +57,9 @@ public final class LoadCheck {
   private final ArrayDeque<Acknowledgement> acknowledgements = new ArrayDeque<>();
   private final long startIndex;
 
+  /** The saved index at the start of the current attempt, which follows the last fault. */
+  private long attemptStartIndex;
+
   /** The highest index that was acknowledged an election timeout ago. */
   private long requiredIndex;
 
@@ -139,6 +142,7 @@ public final class LoadCheck {
   private boolean loadCluster(
       ProgressWait progress, long voters, Runnable sendRequests, long timeoutMicros) {
     long startMicros = queue.getNowMicros();
+    attemptStartIndex = validator.getSavedIndex();
     Arrays.fill(installCounts, 0);
     faultOccurred = false;
     interrupted = false;
@@ -216,10 +220,14 @@ public final class LoadCheck {
     }
   }
 
-  /** Copies of one snapshot may have queued up during a fault, so only the timeout bounds those. */
+  /**
+   * A transport may have queued any number of snapshots during a fault. So all snapshots up to
+   * {@link #attemptStartIndex} count as one install, as do copies of a later one.
+   */
   private void countInstall(int node, long snapshotIndex) {
-    if (snapshotIndex != installedIndexes[node]) {
-      installedIndexes[node] = snapshotIndex;
+    long countedIndex = Math.max(snapshotIndex, attemptStartIndex);
+    if (countedIndex != installedIndexes[node]) {
+      installedIndexes[node] = countedIndex;
       installCounts[node]++;
     }
   }
