@@ -28,7 +28,7 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
     SKIP_RESTARTS,
     /** Kills one node at one instant. Only a finding file of release 0.2.0 has it. */
     KILL_NODE,
-    /** From one storage call on, no mask changes the faults of its node. */
+    /** From one storage call on, no mask listed before this one changes the faults of its node. */
     UNMASK_NODE,
 
     /** No fault is injected at one kind of call on the files with one role. */
@@ -47,15 +47,19 @@ public record Mask(Kind kind, long key) implements Comparable<Mask> {
         LongStream.of(CallAddress.hashRole(address.role()), address.call().ordinal()));
   }
 
-  /** Returns whether {@code masks} end at {@code address}. It is called for each storage call. */
-  public static boolean isUnmaskedAt(List<Mask> masks, CallAddress address) {
-    for (int index = 0; index < masks.size(); index++) {
+  /**
+   * Returns those of {@code masks} that apply from {@code address} on. An unmasking does not end
+   * the masks after it, which a trial has added to omit a fault. It is called for each storage
+   * call.
+   */
+  public static List<Mask> listRemainingMasks(List<Mask> masks, CallAddress address) {
+    for (int index = masks.size() - 1; index >= 0; index--) {
       if (masks.get(index).kind == Kind.UNMASK_NODE
           && masks.get(index).equals(createUnmasking(address))) {
-        return true;
+        return masks.subList(index + 1, masks.size());
       }
     }
-    return false;
+    return masks;
   }
 
   public static Mask createSkippedFault(CallAddress address) {

@@ -105,9 +105,7 @@ final class NodeHistory implements RunListener {
         restoredDisk = null;
       }
       nextCall = null;
-      if (Mask.isUnmaskedAt(masks, point.address())) {
-        masks = List.of();
-      }
+      masks = Mask.listRemainingMasks(masks, point.address());
     }
   }
 
