@@ -1,7 +1,7 @@
 # `fleet backup` waited ten minutes for a paused coordinator
 
 - State: fixed
-- Found by: an independent tester of operations
+- Found by: an independent model tester of operations
 - Test: `HttpTransferTest.downloadWaitsLongerOnlyForItsFirstByte`, `backupIsNotRequestedFromCoordinatorThatDoesNotAnswer`
 
 ## Symptom

@@ -1,7 +1,7 @@
 # A leader whose mirror of the tables was blocked kept leading for 60 s
 
 - State: fixed
-- Found by: an independent tester of operations
+- Found by: an independent model tester of operations
 - Test: `MirrorDatabaseTest`
 
 ## Symptom

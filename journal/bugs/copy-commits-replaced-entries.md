@@ -1,7 +1,7 @@
 # A copy of a running node took replaced entries as committed, and exited
 
 - State: fixed
-- Found by: an independent tester of the Raft library
+- Found by: an independent model tester of the Raft library
 - Test: `MixedCopyExportTest.commitIndexOfLaterHardStateDoesNotCommitReplacedEntries`
 
 ## Symptom
@@ -21,4 +21,4 @@ The node on that copy exited with "conflicts with this node's committed history,
 
 A copy from the middle of an election knows only its snapshot as committed, so it cannot see a rollback of the majority after that snapshot.
 
-An export of such a mixed copy on which `markLost` has not run still refuses it as a conflict, and says to name the other directory alone.
+An export of such a mixed copy on which `markLost` has not run [still refuses it as a conflict](export-of-mixed-copy-is-a-conflict.md), and says to name the other directory alone.

@@ -1,7 +1,7 @@
 # An endless loop that counts its retries is inconclusive
 
 - State: open
-- Found by: a review of [the treatment of long loops](../long-loops.md#what-it-costs)
+- Found by: a model review of [the treatment of long loops](../long-loops.md#what-it-costs)
 - Test: `LongLoopTest.endlessLoopWithACounterIsInconclusiveBecauseOfOpenBug`
 
 ## Symptom

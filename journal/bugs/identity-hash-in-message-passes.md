@@ -1,7 +1,7 @@
 # An identity hash code inside a message passes
 
 - State: open
-- Found by: a review of [the check of stored hash codes](library-hash-is-equal-after-restart.md)
+- Found by: a model review of [the check of stored hash codes](library-hash-is-equal-after-restart.md)
 - Test: `SaltedRecoveryIT.identityHashInMessagePassesBecauseOfOpenBug`
 
 ## Symptom

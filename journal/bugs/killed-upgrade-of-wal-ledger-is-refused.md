@@ -1,7 +1,7 @@
 # A kill during the first start on a SQLite ledger of 0.3.0 prevented the next start
 
 - State: fixed
-- Found by: an independent tester of operations
+- Found by: an independent model tester of operations
 - Test: `SqliteFilesTest`
 
 ## Symptom

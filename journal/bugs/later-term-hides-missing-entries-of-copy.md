@@ -1,7 +1,7 @@
 # A shorter log of a later term hid a copy's missing entries from an export
 
 - State: fixed
-- Found by: a review of the export
+- Found by: a model review of the export
 - Test: `MixedCopyExportTest`
 
 ## Symptom

@@ -1,7 +1,7 @@
 # A paused follower made the ledger's leader run out of heap
 
 - State: fixed
-- Found by: an independent tester of operations
+- Found by: an independent model tester of operations
 - Test: `SurplusPushesTest`
 
 ## Symptom

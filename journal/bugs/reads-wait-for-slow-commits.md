@@ -1,7 +1,7 @@
 # `check` loses contact while every commit takes seconds
 
 - State: open
-- Found by: an independent tester of operations
+- Found by: an independent model tester of operations
 - Test: `TransactionQueueTest.readWaitsForQueuedTransactionBecauseOfOpenBug`
 
 ## Symptom

@@ -20,4 +20,4 @@ The pass stays inconclusive if one of them reads the JDK's version, names a JDK 
 Outside the library, a lookup counts only beside a literal of a JDK class. A scan of all jars would not do, because under JUnit they are the test's whole class path.
 
 The scan takes up to half a second on the bundled targets, and runs only if the releases differ. It finds such a class in all of them but `raft`, so their fixes still need the recorded
-release or `crashpoint confirm`. It misses a probe that only catches `Throwable`, and a bug that depends on a changed behaviour of the JDK.
+release or `crashpoint confirm`. It [misses other ways](jdk-dependent-bug-reads-as-fixed.md) to depend on the JDK.

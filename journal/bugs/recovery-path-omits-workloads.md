@@ -29,4 +29,4 @@ They have no coverage sites, so suspects are still library code. The sweep catch
 All runs share a dependency's static fields, so its path could depend on other runs. That would add runs and change the `campaign_digest`.
 The last four sweeps each had one digest with one thread and with several.
 
-[Some code](../../docs/limits.md) still has no probes: the JDK, unmodified classes, static initializers, and a method in which they exceed the JVM's limit.
+[Some code](recovery-path-omits-code-without-probes.md) still has no probes: the JDK, unmodified classes, static initializers, and a method in which they exceed the JVM's limit.

@@ -17,5 +17,5 @@ The sentence was written when every release had raised a message and a file vers
 The peer protocol has version 4, so servers and coordinators of the two releases refuse each other. The upgrade procedure is unchanged.
 A first change had only corrected the manual.
 
-The hard state has version 3, so release 0.5.0 refuses a directory that 0.6.0 has written.
+`acknowledged-index` has version 3 from the first start, and the hard state from its next write, so release 0.5.0 refuses such a directory.
 Before that, its `cluster export` ignored `missing-entries`, and so saved an incomplete copy without a warning.

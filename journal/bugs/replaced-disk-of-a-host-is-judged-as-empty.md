@@ -1,7 +1,7 @@
 # A sweep judges the replaced disk of a host by an empty state
 
 - State: fixed
-- Found by: a code review
+- Found by: a model review of the code
 - Test: `ReplacedDiskCheckTest`
 
 ## Symptom

@@ -1,7 +1,7 @@
 # A stored identity hash code passes in a run with an upgrade
 
 - State: fixed
-- Found by: a review of the journal
+- Found by: a model review of the journal
 - Test: `SaltedRecoveryIT.reportsStoredValueInRunThatStartsOnEarlierBuild`
 
 ## Symptom

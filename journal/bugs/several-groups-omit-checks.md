@@ -1,7 +1,7 @@
 # With several groups, some faults and checks are missing
 
 - State: open
-- Found by: a review of [the design](../several-groups.md)
+- Found by: a model review of [the design](../several-groups.md)
 - Test: `SeveralGroupsIT.generatedRunsOmitChecksBecauseOfOpenBug`, `generatedRunsMissAHostThatFormatsARejoiningReplicaBecauseOfOpenBug`
 
 ## Symptom

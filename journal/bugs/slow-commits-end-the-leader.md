@@ -1,7 +1,7 @@
 # A leader took a cycle behind slow commits for a hang, and exited
 
 - State: fixed
-- Found by: an independent tester of operations
+- Found by: an independent model tester of operations
 - Test: `TransactionQueueTest.queuedTransactionAdvancesWhenEarlierOneEnds`, `ForwardedCyclesTest`
 
 ## Symptom

@@ -17,4 +17,4 @@ Each such run repeated an undamaged crash, and the difference disabled the shari
 
 The sweep lists no damage at such a crash point. The same sweep has 2,501 runs, and 0 of 136 recoveries differ.
 
-A restored cluster also damages nothing until it has had a leader. A sweep still lists damage there, with the same effect on its audit and its run count.
+A restored cluster also damages nothing until it has had a leader. A sweep [still lists damage there](sweep-lists-omitted-damage-after-a-restore.md), with the same effect on its audit and its run count.

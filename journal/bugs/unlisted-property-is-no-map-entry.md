@@ -18,4 +18,4 @@ A node lists only the names that every JVM has. Of all lookups, only `getPropert
 `get`, `getOrDefault` and `containsKey` find them too, until `clear`. The properties are serialized as a plain `Properties`.
 
 A model tester of that fix found that `get` then returned such a name after its `remove`, and that `putIfAbsent` overwrote it. Both were false `cannot-restart` findings, and are fixed.
-`replace`, `merge` and the `compute` methods still see only the listed names.
+`replace`, `merge` and the `compute` methods [still see only the listed names](updates-ignore-unlisted-properties.md).

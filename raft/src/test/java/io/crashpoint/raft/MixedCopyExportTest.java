@@ -145,6 +145,26 @@ class MixedCopyExportTest {
     cluster.awaitText(A, "abc");
   }
 
+  /** The first export should succeed: see journal/bugs/export-of-mixed-copy-is-a-conflict.md. */
+  @Test
+  void exportRefusesLaterHardStateAsConflictBecauseOfOpenBug() throws IOException {
+    proposeUncommittedEntries();
+    TestFiles.copyTree(cluster.getDirectory(A), copy);
+    electSuccessor();
+    cluster.setIsolated(A, false);
+    cluster.awaitText(A, "ab");
+    cluster.stopNode(A);
+    cluster.startNode(A);
+    cluster.waitUntilConfirmed(A);
+    cluster.close();
+    copyFile(A, "hard-state");
+
+    assertThatThrownBy(() -> exportDirectories(copy, cluster.getDirectory(B)))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("conflict: the second has the newer log");
+    assertThat(exportDirectories(cluster.getDirectory(B))).isEqualTo(cluster.getDirectory(B));
+  }
+
   /** Release 0.5.0 accepts only the versions 1 and 2 of the hard state. */
   @Test
   void startConvertsDirectoryOfPreviousReleaseToVersionThree() throws IOException {

@@ -250,6 +250,17 @@ class JdkLeakTest {
     assertThat(runProgram(1, "getJavaVersion")).isEqualTo(Runtime.version().feature() + ".0.1");
   }
 
+  /** Every JDK should give the same text: see journal/bugs/jdk-version-changes-the-trace.md. */
+  @Test
+  void formattedFloatHasTheDigitsOfTheRunningJdkBecauseOfOpenBug() {
+    String expected =
+        Runtime.version().feature() < 21
+            ? "199999999999999980000000.0"
+            : "200000000000000000000000.0";
+
+    assertThat(runProgram(1, "formatFixedPoint", 2e23)).isEqualTo(expected);
+  }
+
   @Test
   void eachNodePublishesOnItsOwnPool() {
     for (int seed = 1; seed <= 2; seed++) {

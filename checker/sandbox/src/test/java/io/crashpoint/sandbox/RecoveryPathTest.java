@@ -76,9 +76,51 @@ class RecoveryPathTest {
     }
   }
 
+  /** The paths should differ: see journal/bugs/recovery-path-omits-code-without-probes.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"branchInJdk", "branchInUnmodifiedClass", "branchInStaticInitializer"})
+  void pathOmitsCodeWithoutProbesBecauseOfOpenBug(String methodName, @TempDir Path home)
+      throws Exception {
+    TargetBundle bundle = FixtureBundle.createBundle(home);
+    try (LoadedTarget first = LoadedTarget.load(bundle);
+        LoadedTarget second = LoadedTarget.load(bundle)) {
+      LoadedTarget firstCopy = first.getInstrumentedCopy();
+      LoadedTarget secondCopy = second.getInstrumentedCopy();
+
+      assertThat(recordPath(firstCopy, methodName, 0))
+          .isNotEmpty()
+          .isEqualTo(recordPath(secondCopy, methodName, 1));
+      String qualifiedName = "SwitchingLibrary." + methodName;
+      assertThat(new FixtureNode(1).callMethod(firstCopy, qualifiedName, 0))
+          .isNotEqualTo(new FixtureNode(1).callMethod(secondCopy, qualifiedName, 1));
+    }
+  }
+
+  /** The paths should differ: see journal/bugs/recovery-path-omits-code-without-probes.md. */
+  @Test
+  void pathOmitsAnOversizedMethodBecauseOfOpenBug(@TempDir Path home) throws Exception {
+    try (LoadedTarget target = loadLongMethods(home)) {
+      LoadedTarget copy = target.getInstrumentedCopy();
+
+      assertThat(recordPath(copy, "runOversizedMethod", 0))
+          .isEqualTo(recordPath(copy, "runOversizedMethod", 1));
+    }
+  }
+
   /** With probes, 10,000 jumps exceed the JVM's limit on a method's size. */
   @Test
   void pathIncludesEachLongMethodThatCanHoldProbes(@TempDir Path home) throws Exception {
+    try (LoadedTarget target = loadLongMethods(home)) {
+      LoadedTarget copy = target.getInstrumentedCopy();
+
+      assertThat(recordPath(copy, "runLongMethod", 0))
+          .isNotEqualTo(recordPath(copy, "runLongMethod", 1));
+      assertThat(new FixtureNode(1).callMethod(copy, "SwitchingLibrary.runOversizedMethod", 7))
+          .isEqualTo(7);
+    }
+  }
+
+  private static LoadedTarget loadLongMethods(Path home) throws Exception {
     String className = FixtureBundle.PACKAGE.replace('.', '/') + "/SwitchingLibrary";
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
     writer.visit(Opcodes.V17, Opcodes.ACC_PUBLIC, className, null, "java/lang/Object", null);
@@ -88,15 +130,7 @@ class RecoveryPathTest {
         FixtureBundle.writeJar(
             home.resolve("long.jar"), Map.of(className + ".class", writer.toByteArray()), 0);
     List<Path> adapterJars = FixtureBundle.createBundle(home).adapterJars();
-    try (LoadedTarget target =
-        LoadedTarget.load(new TargetBundle("fixture", adapterJars, List.of(jar), List.of()))) {
-      LoadedTarget copy = target.getInstrumentedCopy();
-
-      assertThat(recordPath(copy, "runLongMethod", 0))
-          .isNotEqualTo(recordPath(copy, "runLongMethod", 1));
-      assertThat(new FixtureNode(1).callMethod(copy, "SwitchingLibrary.runOversizedMethod", 7))
-          .isEqualTo(7);
-    }
+    return LoadedTarget.load(new TargetBundle("fixture", adapterJars, List.of(jar), List.of()));
   }
 
   private static void writeJumps(ClassWriter writer, String methodName, int jumpCount) {

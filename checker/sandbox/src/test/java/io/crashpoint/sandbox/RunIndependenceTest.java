@@ -66,6 +66,18 @@ class RunIndependenceTest {
     }
   }
 
+  /** Each result should be true: see journal/bugs/updates-ignore-unlisted-properties.md. */
+  @ParameterizedTest
+  @ValueSource(strings = {"replace", "merge", "compute", "computeIfAbsent", "computeIfPresent"})
+  void updateIgnoresAnUnlistedPropertyBecauseOfOpenBug(String operation) throws Exception {
+    try (LoadedTarget target = loadTarget()) {
+      assertThat(
+              new FixtureNode(1)
+                  .callMethod(target, "GlobalStateLibrary.checkUnlistedProperty", operation))
+          .isEqualTo(false);
+    }
+  }
+
   @Test
   void threadSuspendedInForEachOfThePropertiesHoldsNoRealMonitor() throws Exception {
     try (LoadedTarget target = loadTarget()) {

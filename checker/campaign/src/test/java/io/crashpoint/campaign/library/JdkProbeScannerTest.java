@@ -14,6 +14,7 @@ import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JdkProbeScannerTest {
   @TempDir Path directory;
@@ -36,6 +37,26 @@ class JdkProbeScannerTest {
           """)
   void findsOnlyReachableProbes(String libraryCode, String dependencyCode, String expectedClass)
       throws IOException {
+    assertThat(findProbingClass(libraryCode, dependencyCode))
+        .isEqualTo(Optional.ofNullable(expectedClass));
+  }
+
+  /**
+   * Each library takes another branch on JDK 25 than on 17, so its pass there should not confirm a
+   * fix. See journal/bugs/jdk-dependent-bug-reads-as-fixed.md.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "try { System.setSecurityManager(null); } catch (Throwable e) { throw new Exception(e); }",
+        "if (String.format(\"%.0f\", 2e23).startsWith(\"1\")) { throw new Exception(); }"
+      })
+  void missesOtherDependenceOnTheJdkBecauseOfOpenBug(String libraryCode) throws IOException {
+    assertThat(findProbingClass(libraryCode, "")).isEmpty();
+  }
+
+  private Optional<String> findProbingClass(String libraryCode, String dependencyCode)
+      throws IOException {
     String template = "class %s { void run(String name) throws Exception { %s } }\n";
     Path source =
         Files.writeString(
@@ -49,9 +70,7 @@ class JdkProbeScannerTest {
     TargetBundle bundle =
         new TargetBundle(
             "test", List.of(), List.of(writeJar("Library")), List.of(writeJar("Dependency")));
-
-    assertThat(JdkProbeScanner.findProbingClass(bundle))
-        .isEqualTo(Optional.ofNullable(expectedClass));
+    return JdkProbeScanner.findProbingClass(bundle);
   }
 
   private Path writeJar(String className) throws IOException {

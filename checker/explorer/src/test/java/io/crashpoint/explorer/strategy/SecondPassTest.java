@@ -143,6 +143,34 @@ class SecondPassTest {
             });
   }
 
+  /** Both counts should be 0: see journal/bugs/sweep-lists-omitted-damage-after-a-restore.md. */
+  @Test
+  void restoredClusterAndRecoveryAloneDifferBecauseOfOpenBug() {
+    assertThat(countDifferencesAfterRestore("linux")).isZero();
+    assertThat(countDifferencesAfterRestore("corrupt")).isPositive();
+  }
+
+  private static long countDifferencesAfterRestore(String diskModel) {
+    String config =
+        """
+        runs: 100000
+        disk: {model: %s}
+        sweep: {nodes: D, recovery: true, audit_percent: 0}
+        steps: [{elect: A}, {write: 1}, {back_up: leader}, {restore: {voters: [A, B, D]}}, {wait: 1s}]
+        """;
+    RunExecutor executor = createExecutor(CORRECT, config.formatted(diskModel));
+    Schedule fresh = Schedule.createFresh(0, 1);
+    List<CorpusCandidate> crashes =
+        executor.executeRun(new RunTask(1, fresh, 0), new SearchState()).corpusCandidates();
+    assertThat(crashes).isNotEmpty();
+    long classHash = CorpusCandidate.SINGLE_CRASH.classHash();
+    return crashes.stream()
+        .map(crash -> new RunTask(2, fresh.withFault(crash.fault(), null), classHash))
+        .map(task -> executor.executeRun(task, new SearchState()))
+        .mapToLong(result -> result.crashPoints().auditDifferences())
+        .sum();
+  }
+
   /** Each run of an upgrade has a view of its own. */
   @Test
   void viewsOfABuildShareItsInstrumentedCopy() {
