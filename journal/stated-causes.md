@@ -34,9 +34,9 @@ In all six cases, the script's edit was not the stated repair.
 
 Four runs of Ratis and jgroups-raft end at a finding with another mechanism, which the same campaign also reports.
 
-**The two of SOFAJRaft state a wrong cause.** Each names a crash window after the rename of a received snapshot, whose bytes are already damaged.
+**The two of SOFAJRaft stated a wrong cause.** Each named a crash window after the rename of a received snapshot, whose bytes are already damaged.
 With the stated repair, the node restores damaged bytes later. The first was also replayed without any crash, with the same result, and it passes without short reads.
-A trial runs only the node's recovery, and no trial omits the crash.
+The trial without the crash had still crashed, which is [fixed](bugs/unmasking-cancels-attribution-trials.md). The table predates that fix.
 
 The mutant's run ends at a deleted file that stays open. Its patch does not close a snapshot that fails to verify.
 

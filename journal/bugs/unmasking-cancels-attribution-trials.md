@@ -1,7 +1,7 @@
 # A crash window was blamed for damage that needs no crash
 
 - State: fixed
-- Found by: an independent tester
+- Found by: an independent model tester
 - Test: `MaskTest.anUnmaskingEndsOnlyTheMasksBeforeIt`
 
 ## Symptom
