@@ -20,4 +20,4 @@ The same case now ends after 109 s.
 
 ## Cost
 
-A worker that is lost near the deadline can turn a pass, or a finding, into an error with a seed.
+A worker that is lost near the deadline can turn a pass, or a finding, into an error with a seed. [Two cases](lost-worker-delays-verdict-or-fails-unstarted-run.md) remain open.

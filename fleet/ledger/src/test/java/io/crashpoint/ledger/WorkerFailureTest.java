@@ -45,6 +45,22 @@ final class WorkerFailureTest extends LedgerFixture {
     assertThat(getStatus(id).activity().elapsedMillis()).isEqualTo(4_000);
   }
 
+  /** See journal/bugs/lost-worker-delays-verdict-or-fails-unstarted-run.md. */
+  @Test
+  void lostWorkerStopsClockAfterTimeLimitBecauseOfOpenBug() {
+    String id = submitCampaign("key", 0, Duration.ofSeconds(10), startSeries());
+    worker.leaseTask();
+    other.leaseTask();
+    other.executing = false;
+    advanceTime(14, worker, other);
+    long servedMillis = other.exchangeTasks(0).servedMillis().get(id);
+    assertThat(servedMillis).isGreaterThan(12_000);
+
+    advanceTime(14, other);
+
+    assertThat(other.exchangeTasks(0).servedMillis()).containsEntry(id, servedMillis);
+  }
+
   @Test
   void keepsTaskForHealthyWorker() {
     String id = submitCampaign(listTasks(1));

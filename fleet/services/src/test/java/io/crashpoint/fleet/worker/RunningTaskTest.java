@@ -2,6 +2,7 @@ package io.crashpoint.fleet.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crashpoint.ledger.message.Exchange;
 import io.crashpoint.ledger.message.Lease;
 import io.crashpoint.task.Task;
 import java.time.Duration;
@@ -37,6 +38,20 @@ final class RunningTaskTest {
     task.requestStop();
     assertThat(List.of(task.requestNextRun(), task.requestNextRun(), task.requestNextRun()))
         .containsExactly(true, true, false);
+  }
+
+  /**
+   * The bound should be finite: see
+   * journal/bugs/lost-worker-delays-verdict-or-fails-unstarted-run.md.
+   */
+  @Test
+  void reportsNoBoundOnFastRunsBecauseOfOpenBug() throws InterruptedException {
+    task.startStep("");
+    for (int index = 0; index < 100; index++) {
+      assertThat(task.requestNextRun()).isTrue();
+    }
+
+    assertThat(task.describeTask().maxRunCount()).isEqualTo(Exchange.HeldTask.ALL_RUNS);
   }
 
   @Test
