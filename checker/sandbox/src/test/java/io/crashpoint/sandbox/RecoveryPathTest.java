@@ -107,6 +107,22 @@ class RecoveryPathTest {
     }
   }
 
+  @Test
+  void pathDependsOnAStaticCounterOfADependencyBecauseOfOpenBug(@TempDir Path home)
+      throws Exception {
+    TargetBundle fixture = FixtureBundle.createBundle(home);
+    TargetBundle bundle =
+        new TargetBundle(
+            "fixture", fixture.adapterJars(), writeEmptyJar(home), fixture.libraryJars());
+    try (LoadedTarget target = LoadedTarget.load(bundle)) {
+      LoadedTarget copy = target.getInstrumentedCopy();
+
+      // The two paths should be equal.
+      assertThat(recordPath(copy, "sampleCalls", 2))
+          .isNotEqualTo(recordPath(copy, "sampleCalls", 2));
+    }
+  }
+
   /** With probes, 10,000 jumps exceed the JVM's limit on a method's size. */
   @Test
   void pathIncludesEachLongMethodThatCanHoldProbes(@TempDir Path home) throws Exception {

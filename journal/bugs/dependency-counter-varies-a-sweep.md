@@ -1,0 +1,20 @@
+# A dependency's static counter changes a sweep's run count and digest
+
+- State: open
+- Found by: an independent model tester of [the probes in dependencies](recovery-path-omits-workloads.md)
+- Test: `RecoveryPathTest.pathDependsOnAStaticCounterOfADependencyBecauseOfOpenBug`
+
+## Symptom
+
+A workload's recovery called a dependency that samples every 16th call. Three equal sweeps with second crashes passed with 1,164, 1,170 and 1,164 runs, and with three values of `campaign_digest`.
+Before those probes, the sweep had 1,134 runs and one digest with one thread and with three. It has not been seen on a bundled target.
+
+By reading, two executions of one task on a fleet can then differ, so that the campaign is not a pass.
+
+## Cause
+
+A recovery's path includes the branches of dependencies, whose static fields all runs share. A repeated recovery hides a cache that fills on first use, but not a counter.
+
+## Fix
+
+None was tried. The probes stay, because without them a sweep can pass a bug.
