@@ -171,6 +171,7 @@ class BackupRestoreIT {
         "{write: 2}, {return_old_disk: A}|needs an earlier restore",
         "{write: 2}, {export: A}, back_up, restore|no quorum",
         "{write: 2}, {roll_back_disk: A}, {roll_back_disk: B}|no minority of the voters A,B,C",
+        "{write: 2}, back_up, restore, {write: 2}, {catch_up: all}, {copy_disk: A}, {copy_disk: B}, {roll_back_disk: A}, {roll_back_disk: B}|no minority of the voters A,B,C",
         "{write: 2}, {copy_disk: A}, {change_voters: [A, B, C, D, E]}, {copy_disk: B}, {roll_back_disk: A}, {roll_back_disk: B}|no minority of the voters A,B,C"
       })
   void stepThatCannotRunIsInconclusive(String steps, String reason) {

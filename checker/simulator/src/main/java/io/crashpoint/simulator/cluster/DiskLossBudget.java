@@ -57,6 +57,10 @@ final class DiskLossBudget {
             && cluster.getGroups().size() == 1
             && node.getLatestValidator().isServing(node.getId())
             && view.configurationIndex() <= Math.min(view.commitIndex(), view.durableIndex());
+    if (known) {
+      // No node appends the first configuration of a restored cluster, whose index is above 0.
+      recordConfiguration(view.configurationIndex(), view.configuration());
+    }
     copyIndexesByNode.put(node.getId(), known ? view.configurationIndex() : 0);
   }
 
