@@ -7,7 +7,10 @@
 ## Symptom
 
 A workload's recovery called a dependency that samples every 16th call. Three equal sweeps with second crashes passed with 1,164, 1,170 and 1,164 runs, and with three values of `campaign_digest`.
-Before those probes, the sweep had 1,134 runs and one digest with one thread and with three. It has not been seen on a bundled target.
+Before those probes, the sweep had 1,134 runs and one digest with one thread and with three.
+
+The bundled `raft-server` varies too. A sweep of two process kills of a follower, with `sample_percent: 15`, passed with 206, 206 and 210 runs and three digests.
+An earlier build without these probes had 205 runs and one digest in two executions. The branch that varies there was not identified. The other nine bundled targets each had one digest with one thread and with three.
 
 By reading, two executions of one task on a fleet can then differ, so that the campaign is not a pass.
 
