@@ -1,8 +1,8 @@
 # A dependency's static counter changes a sweep's run count and digest
 
-- State: open
+- State: fixed
 - Found by: an independent model tester of [the probes in dependencies](recovery-path-omits-workloads.md)
-- Test: `RecoveryPathTest.pathDependsOnAStaticCounterOfADependencyBecauseOfOpenBug`
+- Test: `RecoveryPathTest.pathIgnoresAStaticCounterOfADependency`
 
 ## Symptom
 
@@ -16,8 +16,9 @@ By reading, two executions of one task on a fleet can then differ, so that the c
 
 ## Cause
 
-A recovery's path includes the branches of dependencies, whose static fields all runs share. A repeated recovery hides a cache that fills on first use, but not a counter.
+A recovery's path included the branches of dependencies, whose static fields all runs share. A repeated recovery hides a cache that fills on first use, but not a counter.
 
 ## Fix
 
-None was tried. The probes stay, because without them a sweep can pass a bug.
+Dependencies have no probes again; adapters, workloads and long methods keep theirs. That [reopens a gap](recovery-path-omits-code-without-probes.md) in which no sweep has been seen to pass a bug,
+whereas a bundled target varied, and a fleet needs equal results from equal tasks.

@@ -1,4 +1,4 @@
-# A recovery's path omits the branches of workloads and dependencies
+# A recovery's path omits the branches of workloads
 
 - State: fixed
 - Found by: an independent model tester of the sweep, by reading
@@ -16,7 +16,7 @@ Only the library's classes got probes, and none of their methods above 4,000 ins
 
 ## Fix
 
-In the instrumented copy, the adapter, the workloads, the dependencies and long methods report their branches as [switches do](recovery-path-omits-switches.md).
+In the instrumented copy, the adapter, the workloads and long methods report their branches as [switches do](recovery-path-omits-switches.md).
 They have no coverage sites, so suspects are still library code. The sweep catches the variant with all three seeds.
 
 | Sweep | Runs before | Runs after |
@@ -26,7 +26,6 @@ They have no coverage sites, so suspects are still library code. The sweep catch
 | Two process kills of a follower, `ratis` | 638 | 654 |
 | The same, `kafka`, `sofajraft` and `jgroups-raft` | 790, 390, 119 | 790, 390, 119 |
 
-All runs share a dependency's static fields, so its path could depend on other runs. That would add runs and change the `campaign_digest`.
-The last four sweeps each had one digest with one thread and with several.
+These counts are from a first version that also had probes in dependencies. The last four sweeps each had one digest with one thread and with several, but [`raft-server` did not](dependency-counter-varies-a-sweep.md).
 
-[Some code](recovery-path-omits-code-without-probes.md) still has no probes: the JDK, unmodified classes, static initializers, and a method in which they exceed the JVM's limit.
+[Some code](recovery-path-omits-code-without-probes.md) still has no probes: the JDK, dependencies, unmodified classes, static initializers, and a method in which they exceed the JVM's limit.

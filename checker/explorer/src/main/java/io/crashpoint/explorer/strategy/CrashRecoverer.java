@@ -283,7 +283,7 @@ final class CrashRecoverer {
     return Digests.combine(sumHashes(branchHashes), hashText(start));
   }
 
-  /** A library can keep whether a file existed without a branch, and the JDK has no probes. */
+  /** A library can keep whether a file existed without a branch, and a dependency has no probes. */
   private long hashRepairs(DiskImage image, IsolatedNode.Recovery recovery) {
     IsolatedNode.RecoveryPoint end = recovery.points().get(recovery.points().size() - 1);
     long hash = Digests.combine(recovery.repairHash(), end.callIndex());

@@ -7,7 +7,7 @@ public enum CoverageLevel {
   SEARCH,
   /**
    * Also every other branch, the entry of every method, switches and handlers of Throwable. The
-   * adapter and the dependencies get {@link LibraryCoverage#addPathProbes path probes}.
+   * adapter gets {@link LibraryCoverage#addPathProbes path probes}.
    */
   FULL
 }
