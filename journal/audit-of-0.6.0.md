@@ -41,7 +41,7 @@ The audit's checks of these passed, since they lack the triggers. Only the last 
 | Traces are equal on every JDK, and a seed replays on any machine | 2 | [`java.version`](bugs/jdk-version-changes-the-trace.md), [copied properties](bugs/copied-properties-change-the-trace.md) |
 | An exhausted budget is no violation, and a correct library is not blamed | 2 | [Deep recursion](bugs/deep-recursion-is-misjudged.md), [native memory](bugs/loop-in-native-memory-is-reported-as-endless.md), [chunks from memory](bugs/chunks-from-memory-have-no-known-size.md), [unlisted properties](bugs/updates-ignore-unlisted-properties.md) |
 | A failed worker's tasks move, and a campaign ends at its time limit | 2 | [A lost worker](bugs/lost-worker-delays-verdict-or-fails-unstarted-run.md), [eight failing workers](bugs/workers-that-fail-in-one-campaign-make-errors.md) |
-| Results and `campaign_digest` depend only on the inputs | 1 | An adapter's static counter, below |
+| Results and `campaign_digest` depend only on the inputs | 1 | [An adapter's static counter](bugs/adapter-counter-varies-a-sweep.md) |
 
 ## The last two fixes
 

@@ -35,3 +35,16 @@ since `raft-server` ran three times and the night made a quarter more runs than 
 
 `raft-server` failed once, and the Raft library's recovery and the sweep have changed since. **Do the same four campaigns pass on the later code, with new seeds?**
 The cluster is the same. One machine would need over four hours.
+
+**Three passed. The night had one false alarm, and passed with another seed after [its fix](bugs/restored-cluster-loses-majority-of-disks.md).**
+
+| Campaign | Commit | Seed | Runs | Violated | Inconclusive | Errors | CPU seconds |
+|---|---|---|---|---|---|---|---|
+| `examples/groups.yaml --runs 300000` | 6659f0e9 | 40110101 | 300,000 | 0 | 0 | 0 | 28,228 |
+| Values of 100 KB to 1 MB, `--runs 100000` | 6659f0e9 | 40110102 | 100,000 | 0 | 0 | 0 | 16,469 |
+| `--target raft-server --runs 20000` | 6659f0e9 | 40110103 | 20,000 | 0 | 0 | 0 | 46,423 |
+| `examples/nightly.yaml --time-limit 31m` | 6659f0e9 | 40110104 | 11,448,881 | **1** | 0 | 0 | 358,266 |
+| `examples/nightly.yaml --time-limit 25m` | da515e06 | 40110105 | 12,775,090, of which 400,758 were full-size | 0 | 0 | 0 | 367,288 |
+
+The first night had passed 12.5 million runs with that bug in the checker, so a night that passes does not exclude false alarms of this rarity.
+The two clusters were held for about 375 core-hours, of which 35 were idle time after the last campaign.

@@ -4,14 +4,31 @@ Open bugs come first. `./build-index >README.md` writes this page.
 
 | Bug | State | Test |
 |---|---|---|
-| [A host's stalled deletion is reported in a group that has no pending request](host-stall-names-another-group.md) | open | none yet |
-| [A finding had another trace on another JDK if a message held `java.version`](jdk-version-changes-the-trace.md) | open | `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug` |
-| [A fleet's late tasks have no deadline](late-fleet-tasks-miss-the-deadline.md) | open | `TaskDeadlineTest.lateTasksOfAFleetMissTheDeadlineBecauseOfOpenBug` |
+| [An adapter's static counter changes a sweep's run count and digest](adapter-counter-varies-a-sweep.md) | open | `RecoveryPathTest.pathDependsOnAStaticCounterOfAnAdapterBecauseOfOpenBug` |
+| [Chunks that are sent from memory can have an unknown size](chunks-from-memory-have-no-known-size.md) | open | `TransferPacerTest.repeatedCopiesFromMemoryAreNotPacedBecauseOfOpenBug` |
+| [An unrelated `-D` option changes the trace of a loop over a copy of the properties](copied-properties-change-the-trace.md) | open | `RunIndependenceTest.unrelatedPropertyAddsPointsToALoopOverACopyBecauseOfOpenBug` |
+| [A deep recursion with storage calls is misjudged](deep-recursion-is-misjudged.md) | open | `InterceptionTest.endsAFiniteRecursionBecauseOfOpenBug`, `recursionWithRareEventsOverflowsTheStackBecauseOfOpenBug` |
+| [An endless loop that counts its retries is inconclusive](endless-loop-with-counter-is-inconclusive.md) | open | `LongLoopTest.endlessLoopWithACounterIsInconclusiveBecauseOfOpenBug` |
+| [An export refuses a mixed copy of a running node as a conflict](export-of-mixed-copy-is-a-conflict.md) | open | `MixedCopyExportTest.exportRefusesLaterHardStateAsConflictBecauseOfOpenBug` |
+| [An export of a copy of a running node of 0.5.0 can lack writes](export-of-old-running-copy-lacks-writes.md) | open | `MixedCopyExportTest.deposedLeaderReplacesMissingEntriesOfVersionTwoBecauseOfOpenBug` |
+| [A merge check leaves about one harmless change in seven undecided](harmless-changes-are-undecided.md) | open | `GateIT.aRenamedFileIsUndecidedBecauseOfOpenBug` |
+| [An identity hash code inside a message passes](identity-hash-in-message-passes.md) | open | `SaltedRecoveryIT.identityHashInMessagePassesBecauseOfOpenBug` |
+| [A bug that depends on the JDK without a visible probe reads as fixed on another JDK](jdk-dependent-bug-reads-as-fixed.md) | open | `JdkProbeScannerTest.missesOtherDependenceOnTheJdkBecauseOfOpenBug` |
+| [A finding had another trace on another JDK if a message held `java.version`](jdk-version-changes-the-trace.md) | open | `JdkLeakTest.javaVersionIsThatOfTheRunningJdkBecauseOfOpenBug`, `formattedFloatHasTheDigitsOfTheRunningJdkBecauseOfOpenBug` |
+| [The default campaign does not check Ratis under load](load-check-withdrawn-from-targets.md) | open | `MissedBugsIT.defaultCampaignOmitsLoadOnRatisBecauseOfOpenBug`; for the other targets, `defaultCampaignChecksProgressUnderLoad` and `LoadThrottleTest` |
+| [The throttle of the load leaves a stall undecided, also with small snapshots](load-throttle-hides-stall-with-small-snapshots.md) | open | `ThrottledLoadIT.transferThatFinishesOnlyAtAReducedLoadIsInconclusiveBecauseOfOpenBug` |
 | [A finite loop that advances only in native memory is reported as endless](loop-in-native-memory-is-reported-as-endless.md) | open | `LongLoopTest.finiteLoopInCopiedMemoryIsHungBecauseOfOpenBug`; for the fixed part, `loopThatAdvancesInNativeMemoryIsInconclusive` |
 | [Below claim level LOG, the loss of a leader's own empty entry is answered "correct"](lost-empty-entry-is-answered-correct-below-log-level.md) | open | `ReadBackBelowLogTest.lossOfALeadersOwnEmptyEntryIsCorrectBecauseOfOpenBug` |
+| [A worker that is lost near the time limit delays the verdict, or fails a run that it never started](lost-worker-delays-verdict-or-fails-unstarted-run.md) | open | `RunningTaskTest.reportsNoBoundOnFastRunsBecauseOfOpenBug`, `WorkerFailureTest.lostWorkerStopsClockAfterTimeLimitBecauseOfOpenBug` |
+| [`check` loses contact while every commit takes seconds](reads-wait-for-slow-commits.md) | open | `TransactionQueueTest.readWaitsForQueuedTransactionBecauseOfOpenBug` |
+| [A recovery's path omits the branches of code without probes](recovery-path-omits-code-without-probes.md) | open | `RecoveryPathTest.pathOmitsCodeWithoutProbesBecauseOfOpenBug`, `pathOmitsADependencyBecauseOfOpenBug`, `pathOmitsAnOversizedMethodBecauseOfOpenBug` |
+| [With several groups, some faults and checks are missing](several-groups-omit-checks.md) | open | `SeveralGroupsIT.generatedRunsOmitChecksBecauseOfOpenBug`, `generatedRunsMissAHostThatFormatsARejoiningReplicaBecauseOfOpenBug` |
+| [A few runs of Ratis take minutes, and can outlast a night's deadline](slow-ratis-runs-outlast-the-deadline.md) | open | none. The runs take minutes, and no test asserts a speed |
 | [A stall's signature can name an exception that is not its cause](stall-names-an-incidental-exception.md) | open | `NodeThreadsTest.stallNamesAnIncidentalExceptionBecauseOfOpenBug` |
-| [An upgrade sweep loads the library again for each run of its second pass](upgrade-sweep-reloads-the-library.md) | open | none yet |
+| [After a restore, a sweep lists damage that the cluster does not inject](sweep-lists-omitted-damage-after-a-restore.md) | open | `SecondPassTest.restoredClusterAndRecoveryAloneDifferBecauseOfOpenBug` |
+| [`replace`, `merge` and `compute` ignore unlisted system properties](updates-ignore-unlisted-properties.md) | open | `RunIndependenceTest.updateIgnoresAnUnlistedPropertyBecauseOfOpenBug` |
 | [The default campaign was not shown to find four bugs that upstream has fixed](upstream-bugs-are-missed.md) | open | `FocusedRunTest` checks that the situations are generated. No test detects the bugs; `benchmarks/version-pairs/score` needs about half a CPU hour for each release |
+| [Eight workers that fail only in one campaign make a good run an error](workers-that-fail-in-one-campaign-make-errors.md) | open | `WorkerFailureTest.blamesRunForWorkersThatFailOnlyInOneCampaignBecauseOfOpenBug` |
 | [A lock that a failed task left held was missed](abandoned-lock-passes.md) | fixed | `SchedulingTest.reportsLockThatFailedTaskLeftHeld` |
 | [An abandoned leadership transfer took effect](abandoned-transfer-takes-effect.md) | fixed | `RequestOutcomeTest.transferWithOrderInFlightHasUnknownOutcome`, `RecoveryTest.stopsWhenWriteFails` |
 | [Clients that reset their connections exhausted the heap of the followers](aborted-forwarded-writes-exhaust-heap.md) | fixed | `HttpConnectionTest.abortedRequestKeepsPermitUntilItIsAnswered`, `abortedRequestCountsAsConnectionUntilItIsAnswered` |
@@ -24,6 +41,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--against raft/` compared with the bundled target](against-with-trailing-slash-names-bundled-target.md) | fixed | `GateIT.refusesBadInput` |
 | [One client makes every node run out of heap at each start](all-nodes-exhaust-heap-before-507.md) | fixed | `MemoryLimitIT.refusesPutsWithoutSnapshotAndAfterRestart` |
 | [A short busy wait that allocates did not end](allocating-busy-wait-does-not-end.md) | fixed | `SchedulingTest.busyWaitNeedsFewIterations` |
+| [A campaign ends without a report if `library/` holds the adapter API](api-in-library-prevents-the-report.md) | fixed | `TargetBundleTest.ignoresACopyOfTheAdapterApiInTheLibrary` |
 | [`ApplicationName` in the URL let a paused coordinator stall the fleet](application-name-disables-stall-abort.md) | fixed | `PostgresLedgerCheck.abortsSilentSessionOnlyOnceItBlocksAnother` |
 | [`fleet audit` refused a log of 0.2.0 with a retried batch](audit-rejects-acknowledgement-log-of-0.2.0.md) | fixed | `AcknowledgementTest.readsRetriedBatchOfVersion1` |
 | [`fleet audit` missed a conflict after the verdict](audit-skips-late-conflict.md) | fixed | `CoordinatorTest.auditFindsLostAndDoubleCountedResults` |
@@ -35,6 +53,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`fleet init --from` refuses a backup whose name ends in `.db`](backup-named-db-is-refused.md) | fixed | `FleetInitIT.choosesFormatOfSourceByContent`, `ReplicatedFleetIT` |
 | [An online backup of a restored cluster may lose the restored writes](backup-of-restored-cluster-may-lose-writes.md) | fixed | `RestoredClusterIT.reportsBackupWithoutRestoredWrites` |
 | [`toFile` on a backup's path names another disk, and a correct restore is blamed](backup-path-as-file-names-another-disk.md) | fixed | `RestoredClusterIT.fileOfABackupPathIsAnErrorAndNoViolation` |
+| [`fleet backup` waited ten minutes for a paused coordinator](backup-waits-for-paused-leader.md) | fixed | `HttpTransferTest.downloadWaitsLongerOnlyForItsFirstByte`, `backupIsNotRequestedFromCoordinatorThatDoesNotAnswer` |
 | [Generated sizes ignored a given bandwidth](bandwidth-false-alarm.md) | fixed | `GivenSettingsTest.noMessageTakesLongerThanAHeartbeatInterval` |
 | [A stall of a bare majority does not say that a node was isolated](bare-majority-stall-hides-its-isolation.md) | fixed | `ClientLevelTest.majorityThatDependsOnOneNodeStalls` |
 | [`reWriteBatchedInserts=true` hid the update counts that leases need](batch-rewriting-hides-update-counts.md) | fixed | `PostgresLedgerCheck.countsChangedRowsIfUrlEnablesBatchRewriting` |
@@ -47,8 +66,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`--bisect` skipped every commit on bad usage](bisect-skips-on-bad-usage.md) | fixed | `BisectIT.badUsageAborts` |
 | [`--bisect` skips good commits for a poorly shrunk finding](bisect-skips-poorly-shrunk-finding.md) | fixed | `BisectIT.surplusAddressedFaultsDoNotSkipAGoodCommit`, `BisectIT.aFaultStepThatFindsNoCallDoesNotSkipAGoodCommit` |
 | [A bitwise checksum of a large chunk was a hang](bitwise-checksum-of-chunk-is-hang.md) | fixed | `LongLoopTest.budgetIsASettingAndGrowsWithTheData` |
+| [A leader whose mirror of the tables was blocked kept leading for 60 s](blocked-mirror-keeps-leader.md) | fixed | `MirrorDatabaseTest` |
 | [An embedded leader with a blocked state machine kept leading](blocked-state-machine-keeps-leading.md) | fixed | `BacklogTest.leaderWithBlockedStateMachineTransfersLeadership` |
 | [A write to a silent PostgreSQL hung the dispatcher](blocked-write-hangs-dispatcher.md) | fixed | `PostgresLedgerCheck.failsLargeWriteToSilentServer` |
+| [A byte order mark made a key of `interception.properties` unknown](bom-in-interception-properties.md) | fixed | `InterceptionPolicyTest.skipsAByteOrderMark` |
 | [Correct ways to bootstrap a group were violations](bootstrap-false-alarms.md) | fixed | `TraceStartTest.acceptsABootstrapOnOneNode` |
 | [A browser test read a campaign's page during the ledger's election](browser-test-reads-page-during-election.md) | fixed | `fleet.test.js`, "a running campaign stalls, survives its coordinator, and is cancelled" |
 | [With `--upgrade-from`, a bug of the earlier build left a regression undecided](bug-of-earlier-build-leaves-regression-undecided.md) | fixed | `MissingEvidenceIT.theBugOfAnEarlierBuildDoesNotExcuseItsReturn` |
@@ -113,8 +134,10 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A coordinator stayed unavailable after the only store member's disk was replaced](coordinator-never-recovers-on-replaced-store.md) | fixed | `HealthTest.recoversAfterLedgerIsReplacedByEmptyDatabase` |
 | [A coordinator in an Arabic locale finished no campaign](coordinator-sql-uses-locale-digits.md) | fixed | `config/checkstyle.xml` |
 | [The manual's copy of a SQLite ledger of 0.1.0 to 0.3.0 lacks its last campaigns](copied-sqlite-ledger-lacks-last-commits.md) | fixed | `LedgerImportTest`, `ManualProceduresIT` |
+| [Queued copies of one snapshot are reported as a stall under load](copies-of-a-snapshot-count-as-installs.md) | fixed | `ProgressUnderLoadIT.queuedCopiesOfOneSnapshotCountAsOneInstall` |
 | [A file copy of a store member that overlapped its shutdown lost commits](copy-across-shutdown-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The charges for copies made a large initializer exceed 64 KiB](copy-charges-make-method-too-large.md) | fixed | `WorkloadIT.passesWorkloadWithLargeArrayLiteral` |
+| [A copy of a running node took replaced entries as committed, and exited](copy-commits-replaced-entries.md) | fixed | `MixedCopyExportTest.commitIndexOfLaterHardStateDoesNotCommitReplacedEntries` |
 | [A node is blamed for refusing a copy of an earlier cluster's disk](copy-of-a-foreign-disk-must-restart.md) | fixed | `BackupRestoreIT.copyOfAnEarlierClustersDiskMayBeRefusedAgain` |
 | [A copy of a running node exited instead of catching up](copy-of-running-node-does-not-start.md) | fixed | `DamagedExportTest.copyWithoutCompactedSegmentCatchesUp`, `copyWithHardStateOfAnotherTimeCatchesUp` |
 | [A copy of a partly rewound member blocked the election](copy-voids-rewind-marker.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -145,6 +168,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A message that waited for storage was judged by the node's later state](delayed-message-false-alarms.md) | fixed | `LegalBehaviourTest`, `ConfigurationOnApplyTest.acceptsAVoteRequestThatWaitedWhileALeaderCommittedAChange` |
 | [`File.deleteOnExit` did nothing](delete-on-exit-ignored-in-clean-stop.md) | fixed | `ExecutorTasksTest.cleanStopDeletesRegisteredFile`, `HostIndependenceTest.exitDeletesRegisteredFilesInReverseOrder` |
 | [`File.deleteOnExit` keeps each ended incarnation in memory](delete-on-exit-retains-ended-incarnations.md) | fixed | `EndedIncarnationTest.deleteOnExitDoesNotKeepAnEndedIncarnationReachable` |
+| [A dependency's static counter changes a sweep's run count and digest](dependency-counter-varies-a-sweep.md) | fixed | `RecoveryPathTest.pathIgnoresAStaticCounterOfADependency` |
 | [A deposed leader confirmed outdated voters](deposed-leader-confirms-stale-voters.md) | fixed | `RequestOutcomeTest.deposedLeaderDoesNotConfirmItsConfiguration` |
 | [A learner's newest backup was discarded if it was deposed before its first commit](deposed-learner-backup-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A pause of the only voter discards its learner's newer backup](deposed-learner-of-only-voter-is-discarded.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -193,6 +217,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A killed thread made a run an error](escape-of-killed-thread.md) | fixed | `NodeThreadsTest.escapeOfAThreadThatCaughtItsKillIsIgnored` |
 | [Events after `failed` were counted and never checked](events-after-failed-are-skipped.md) | fixed | `IncarnationEndTest.checksEventsAfterTheRecordedEnd` |
 | [Any event keeps a busy loop across threads at full speed](events-keep-a-loop-across-threads-at-full-speed.md) | fixed | `LongLoopTest.loopThatEndsPasses`, with `writeWhileWorkersRestart` |
+| [The example workflow cannot build an adapter on a fresh runner](example-workflow-lacks-the-api.md) | fixed | `.ci/adapter-example` |
 | [An exception's factory method names the finding](exception-factory-names-the-finding.md) | fixed | `NodeThreadsTest.stallNamesALockOrAnExceptionThatStillHasAnEffect` |
 | [An exception hides the work that preceded it after a stop](exception-hides-work-after-stop.md) | fixed | `CompletedStopTest.reportsAMessageOfATaskThatThenThrows` |
 | [Without sockets, an exception's stack has the checker's frames](exception-stack-shows-the-checker.md) | fixed | `ThreadStackTest` |
@@ -201,6 +226,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | ["namespace" excused an exception](excuse-matches-substring.md) | fixed | `ExemptionTest.falseReturnValueExemptsNoWordThatOnlyContainsAStorageTerm` |
 | [An executor passed a task's interrupt on to all later tasks](executor-keeps-interrupt-status.md) | fixed | `ExecutorTasksTest.interruptClosesChannelAndEndsWithItsTask` |
 | [Executors on Ratis exceeded a worker's 4 GiB, and a few runs became errors](executors-exceed-four-gib.md) | fixed | `MappedFileTest.readOnlyMappingsHoldNoMemoryWithoutTheirBuffers`, `RelocationTest.relocatedClassesLinkAndHaveNoFinalizer`, `MemoryBudgetTest.fullHeapLeavesRoomForBuffersAndAReplayJvm`, `FleetTest.executorNearItsLimitReturnsItsDeadHeap` |
+| [A run that exhausts the heap does not name the size that it needs](exhausted-heap-names-no-size.md) | fixed | `FailureStatusIT.aRunThatExhaustsTheHeapNamesTheEstimatedSize` |
 | [Exits with different statuses shared a signature](exit-statuses-share-a-signature.md) | fixed | `FailureClassifierTest.exitStatusesOfOneMethodHaveDifferentSites` |
 | [`?expected=` accepts four times the value limit](expected-value-has-no-size-limit.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
 | [A client that restarted after the last day of a mute submitted a second campaign](expired-mute-submits-second-campaign.md) | fixed | `CampaignTasksIT.anExpiredMuteChangesTheKeyOfTheResumeLogButNotOfTheSubmission` |
@@ -235,10 +261,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A library's own call of `finalize` did nothing](finalize-method-is-deleted.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm` |
 | [A finding names an I/O error that is not its cause](finding-names-the-wrong-io-error.md) | fixed | `ErrorTrialsTest.errorThatNoTrialHasTestedIsNotNamed`, `ErrorTrialsTest.fifthOfSixErrorsIsNamed` |
 | [A finding of several groups keeps a skipped step, and its file is then refused](finding-of-several-groups-cannot-be-read.md) | fixed | `SeveralGroupsTest.skipsGeneratedStepThatSeveralGroupsExclude` |
+| [A finding read as fixed on another JDK](finding-reads-as-fixed-on-another-jdk.md) | fixed | `MissingEvidenceIT.aPassOnAnotherJdkIsNoFix` |
 | [A finding whose runs lose entries could be ranked as unavailability](finding-with-data-loss-is-ranked-unavailability.md) | fixed | `FindingGroupTest.aGroupHasTheWorstSeverityOfItsRuns` |
 | [A finding that needs a `-D` option read as fixed without it](finding-without-its-properties-reads-as-fixed.md) | fixed | `MissingEvidenceIT.aPassWithoutAPropertyThatTheTargetMayReadIsNoFix` |
 | [A finite loop of copies was a hang](finite-copy-loop-hangs-with-simulated-threads.md) | fixed | `SchedulingTest.finiteLoopOfCopiesIsNoHang`, `InterceptionTest.chargesLittleForSmallCopies` |
 | [A finite loop over an object of the JDK was a stall](finite-jdk-loop-becomes-stall.md) | fixed | `SchedulingTest.finiteLoopTakesLittleVirtualTime`, with `bitSet` and `position` |
+| [`fleet backup` answered a wrong path with a raw exception](fleet-backup-reports-raw-path-errors.md) | fixed | `ExitStatusIT.aBackupNeedsAFileInAnExistingDirectoryAndNoCertificate` |
+| [Two messages about a fleet's connections named no cause](fleet-connection-errors-are-unclear.md) | fixed | `CoordinatorClientTest.suggestsHttpsIfPlainRequestGetsTlsAlert`, `LedgerExceptionTest` |
 | [A fleet dropped `-D` options such as `-Dfile.sync=false`](fleet-drops-some-system-properties.md) | fixed | `MissingEvidenceIT.aReplayCommandRepeatsAPropertyWhosePrefixTheJdkAlsoUses` |
 | [`fleet list` and `fleet prune` hold every finding of every campaign](fleet-list-loads-every-finding.md) | fixed | `CampaignStatusTest.listsCountsWithoutFindingsOrFiles` |
 | [A fleet refuses a jar or an output file of over 64 MiB](fleet-refuses-large-file.md) | fixed | `LargeRequestTest.storesFileBeyondRequestLimitForAsLongAsItsCampaign` |
@@ -306,6 +335,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [The history forgot the fix of a bug that returned](history-forgets-the-fix-of-a-returned-bug.md) | fixed | `HistoryTest` |
 | [The host's locale and zone reached the library](host-locale-and-zone-leak.md) | fixed | `HostIndependenceTest.jdkUsesFixedLocaleAndZoneWhileTargetIsLoaded` |
 | [A node that restarted at a new address lost its host name](host-name-is-lost-with-new-address.md) | fixed | `SocketInterceptionTest.hostKeepsItsNameAndInterfaceAtANewAddress` |
+| [A host's stalled deletion is reported in a group that has no pending request](host-stall-names-another-group.md) | fixed | `SeveralGroupsTest.defectOfTheHostBreaksARuleInItsGroup`, whose row for this defect used to expect the wrong group, and `stallNamesTheOldestPendingRequest` |
 | [A host that opens its replicas in the background gets `group-lost`](host-that-opens-replicas-later-loses-them.md) | fixed | `SeveralGroupsTest.correctHostPasses` |
 | [The page's replay command omitted an edited library](html-replay-omits-edited-library.md) | fixed | `CheckedInputsIT.thePageOfAnEditedInstallationReplaysElsewhereAndFromPrevious` |
 | [A slow or hung follower exhausted the leader's heap](hung-follower-disk-exhausts-leader-heap.md) | fixed | `BacklogTest` |
@@ -368,6 +398,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [JUnit could not confirm a finding with a directory of modules](junit-module-path-directory.md) | fixed | `ClassPathsTest.expandsADirectoryOfModules` |
 | [Under JUnit, a threaded library hung in a run without faults](junit-reports-false-hang-on-ratis.md) | fixed | `CheckedInputsIT.theCheckersOwnJarsAmongTheDependenciesChangeNoRun` |
 | [The manual's JUnit test was inconclusive on its own adapter](junit-snippet-is-inconclusive.md) | fixed | `ShippedFilesTest.junitSnippetOfTheManualIsPartOfTheExampleTest`, `ReplicaCrashTest.survivesCrashes` |
+| [Two JUnit tests overwrote one finding file](junit-tests-overwrite-a-finding-file.md) | fixed | `GateTest.aLaterFindingWithTheSameIdKeepsTheEarlierFile` |
 | [The default charset was the host's](junit-uses-the-hosts-charset.md) | fixed | `HostIndependenceTest.defaultCharsetIsUtf8WhileTargetIsLoaded` |
 | [A JVM that could not start exited as a violation](jvm-start-failure-is-violation.md) | fixed | `FailureStatusIT.aJvmThatRunsNothingGivesNoVerdict` |
 | [A worker with `-verbose:gc` hung](jvm-stdout-hangs-worker.md) | fixed | `FleetTest.executorIgnoresStopSignalsAndMayPrintToStandardOutput` |
@@ -375,11 +406,13 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A kill split the baseline between two directories](kill-splits-baseline.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A killed monitor of a store member was never restarted](killed-monitor-is-not-restarted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A killed child JVM removed a finding](killed-replay-jvm-drops-finding.md) | fixed | `CheckedInputsIT.aKilledChildJvmIsReplaced`, `BaselineChainIT.noFailedTaskRemovesAFinding` |
+| [A kill during the first start on a SQLite ledger of 0.3.0 prevented the next start](killed-upgrade-of-wal-ledger-is-refused.md) | fixed | `SqliteFilesTest` |
 | [A muted or pre-existing bug cancelled a sweep's second pass](known-bug-cancels-second-pass.md) | fixed | `FirstCrashSelectionTest.onlyABlockingFindingSavesTheSecondPass` |
 | [A file copy of a former only voter leads beside the grown group](l1-old-only-voter-leads-alone.md) | fixed | `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest` |
 | [`--trust-disk` on a file copy loses an acknowledged write](l3-trust-disk-loses-writes.md) | fixed | `RestoreIT.fileCopyOfOnlyVoterDoesNotLeadAndIsExported`, `CopyDetectorTest.marksCopyAsLostOnce` |
 | [A failed run lost the other runs of its task](l6-failed-task-loses-violations.md) | fixed | `FleetTaskRunnerIT.aFailedRunCostsNoOtherRun`, `FleetTest.completesTaskWithoutStepThatEndsItsJvm`, `LedgerTest.retriesFailureOnOtherWorkerAndFinallyAlone` |
 | [A restored ledger went unnoticed after the workers restarted](l7-restored-ledger-unnoticed.md) | fixed | `FleetTest.noticesRestoredLedgerAfterWorkerRestart`, `WorkerFailureTest.noticesRestoredLedgerThatHasCountedPastLostRevision` |
+| [A lack of memory in one pass of a sweep omits a crash](lack-of-memory-omits-a-crash-of-a-sweep.md) | fixed | `FirstCrashSelectionTest.lackOfMemoryInOnePassOmitsNoCrashSilently` |
 | [A lambda over an enum's registry was an escape](lambda-over-enum-registry-is-escape.md) | fixed | `EnumRegistryTest.readsAliasOfRegistryLikeRealJvm`, with `addBesideLambda` |
 | [A lambda does not initialize its interface](lambda-skips-interface-initializer.md) | fixed | `RealJvmComparisonTest.initializesClassesOfEachNodeLikeRealJvm`, with `initializeInterfaceOfLambda` |
 | [A command of 16 MiB deposes the leader and never commits on a slow link](large-command-fails-on-slow-link.md) | fixed | `PeerReceiverTest.repeatsHeartbeatOnceForEachHalfMebibyteOfLongFrame` |
@@ -390,9 +423,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stop on a background error of RocksDB was blamed on the library](late-background-error-blamed.md) | fixed | `ExemptionTest.errorThatIsCaughtAgainExemptsAStopInOtherWords` |
 | [SOFAJRaft's first finding and S8 take longer than in release 0.4.0](late-error-sites-are-tried-last.md) | fixed | `ErrorChooserTest.lateSitesOfALongRecoveryDoNotWaitForTheOthers` |
 | [A failure more than 5 s after a slowed loop was blamed](late-failure-after-slowed-loop-is-blamed.md) | fixed | `SlowLoopCheckTest.lateFailureThatASlowedLoopCausesIsInconclusive` |
+| [A fleet's late tasks had no deadline](late-fleet-tasks-miss-the-deadline.md) | fixed | `TaskDeadlineTest`, `VerdictDeadlineIT.runsThatStartAfterTheDeadlineAreErrorsWithTheirSeeds` |
 | [A full restore discards the newest backup if that starts after the election](late-newest-backup-is-discarded.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [The late result of a task with a failed run was a conflict](late-result-of-failed-run-dropped.md) | fixed | `WorkerFailureTest.mergesLateResultOfTaskThatSkippedStep`, `CampaignTasksIT.aLateResultOfAFailedTaskAddsItsFindings` |
 | [A guided run missed its addressed fault](later-step-changes-earlier-trace.md) | fixed | `GuidedRunTest`, `ArchitectureIT.simulatorDoesNotReadLaterSteps` |
+| [A shorter log of a later term hid a copy's missing entries from an export](later-term-hides-missing-entries-of-copy.md) | fixed | `MixedCopyExportTest` |
 | [The ledger's leader can read a damaged number or text before a page check stops it](leader-reads-damaged-number-or-text.md) | fixed | `DamagedStateTest.transactionOnDamagedTextOrNumberFails`, `readOfDamagedWriteAheadLogFails`, `exceptionOfWorkIsReplacedOnlyIfItReadDamage`, `installFindsDamageOfReceivedFile` |
 | [A follower that stored its leader in place of its vote got `double-vote`](leader-stored-in-place-of-vote.md) | fixed | `ModelSearchTest.keepsThePromisesWhenALeaderReplacesAVote`, `LegalBehaviourTest` |
 | [A leader whose disk blocks keeps leading, so no backup can be taken](leader-with-blocked-disk-keeps-leading.md) | fixed | `StalledLeaderTest.successorServesBackupThatBlockedLeaderCannot` |
@@ -407,12 +442,11 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A library that stores an identity hash code passes](library-hash-is-equal-after-restart.md) | fixed | `SaltedRecoveryIT` |
 | [`check` failed if `builds/` was on another file system](linked-builds-directory-blocks-check.md) | fixed | `OutputDirectoryTest.movesJarsFromAnotherFileSystem` |
 | [A run that lists the system properties depended on the JVM](listed-properties-depend-on-the-jvm.md) | fixed | `RunIndependenceTest.listedPropertiesDoNotDependOnTheJvm` |
-| [A listing of the system properties hid the races that followed it](listing-of-properties-hides-races.md) | fixed | `RunIndependenceTest.preemptionResumesAfterAListingOfProperties` |
+| [A listing of the system properties hid the races that followed it](listing-of-properties-hides-races.md) | fixed | `RunIndependenceTest.preemptionResumesAfterAListingOfProperties`, `preemptionResumesAfterAnUnfinishedListingOfProperties`, `threadSuspendedInForEachOfThePropertiesHoldsNoRealMonitor` |
 | [A node that was restored with its trace from a live backup repeated an incarnation](live-backup-repeats-incarnation.md) | fixed | `TraceFileTest.advancesIncarnationAfterLiveBackup`, `ClockIncarnationTest.acceptsARolledBackDisk` |
 | [A file copy of a running 0.3.0 store was trusted](live-copy-of-earlier-store-is-trusted.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A file copy of a running store member was promoted, and lacked commits](live-copy-of-store-member-loses-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A live finding left the baseline when another finding of its group was fixed](live-finding-leaves-history-as-fixed.md) | fixed | `VerdictPropertyTest.aFindingThatAnotherBugHidesOutlastsTheFixOfItsGroup` |
-| [The default campaign does not check MicroRaft or Ratis under load](load-check-withdrawn-from-targets.md) | fixed | `MissedBugsIT.defaultCampaignChecksProgressUnderLoad`, `LoadThrottleTest` |
 | [`cluster load` exits with 3 although its clients saw lost writes](load-loses-violation.md) | fixed | `ClusterLoadCommandTest` |
 | [`cluster load` omits an outage that lasts until its end](load-omits-final-outage.md) | fixed | `LoadStatisticsTest` |
 | [`cluster load` overstates the throughput of many clients](load-overstates-throughput.md) | fixed | `ClusterLoadCommandTest.dividesWritesByMeasuredDuration` |
@@ -503,6 +537,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A campaign on SOFAJRaft stays incomplete after a probe of an only voter](only-voter-probe-is-deferred.md) | fixed | `OnlyVoterProbeIT.entryThatARecoveryAppendsIsNotComparedWithLaterHistory` |
 | [The checker's own writes filled a log quota, which got `no-progress`](only-voter-quota-with-large-values-false-alarm.md) | fixed | `MissedBugsIT.acceptsOnlyVoterWithLogQuota` |
 | [An only voter that refuses every large command passes](only-voter-refuses-large-command-passes.md) | fixed | `MissedBugsIT.judgesOnlyVoterThatRefusesLargeCommand` |
+| [A finding read as fixed without its `-D` option once the library computed that name](option-renamed-to-computed-reads-as-fixed.md) | fixed | `MissingEvidenceIT.aPassWithoutAPropertyThatTheTargetMayReadIsNoFix` |
 | [An orphaned `pg_rewind` overwrote the next clone](orphaned-rewind-writes-into-clone.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A constant of another enum that an enum registers is lost](other-enums-constant-is-lost.md) | fixed | `RealJvmComparisonTest.reportsEscapeIfEnumRegistersConstantOfOtherEnum` |
 | [An error in an edited scenario discarded a finding that replays](out-of-memory-in-ranking-drops-finding.md) | fixed | `ShrinkerTest.anErrorInAnEditedRunDoesNotCostTheFinding` |
@@ -523,6 +558,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [`check` gave up although one worker had recovered](partial-recovery-ends-check.md) | fixed | `WorkerTimeoutTest.expiresOnlyOnceEachRetryingWorkerHasFailedAgain`, `WorkerFailureTest.reportsOldestFaultOfWorkersThatHoldTasks` |
 | [A campaign passed with too few enlarged runs](pass-below-enlarged-percent.md) | fixed | `RequiredRunsTest.scaledShareIsMetWithoutASuitableSmallRun`, `NightIT.smallRunsAreRepeatedAtFullSize` |
 | [A pause turned healthy runs into errors](pause-becomes-run-error.md) | fixed | `SampledClockTest.countsSampledTimeButNotAPauseAfterTheLimit` |
+| [A paused follower made the ledger's leader run out of heap](paused-follower-exhausts-leader-heap.md) | fixed | `SurplusPushesTest` |
 | [A paused store primary took the lock again, and erased commits](paused-primary-erases-commits.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A coordinator that paused in its commit probe blocked all others](paused-probe-blocks-all-coordinators.md) | fixed | `PostgresLedgerCheck.connectsWhileCoordinatorIsPausedInItsProbe` |
 | [A paused promotion forked a timeline, whose log then erased commits](paused-promotion-forks-timeline.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
@@ -552,6 +588,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A probe on ZooKeeper is judged by history that was saved after its crash point](probe-is-judged-by-later-history.md) | fixed | `ServerReadBackTest.tellsWhetherOnlyLaterHistoryMakesARecoveryWrong`, `ViolationReviewTest.refutedProbeIsDeferredOnlyIfItNeedsLaterHistory` |
 | [Checks isolated nodes while a disk stall lasted](progress-check-runs-during-disk-stall.md) | fixed | `ClusterRunTest.checkThatIsolatesNodesWaitsForTheEndOfAStall` |
 | [An append request that was queued across a step down raised a false alarm](queued-append-after-step-down-false-alarm.md) | fixed | `SingleGapTest.infersNoLeadershipFromARequestQueuedBeforeAStepDown` |
+| [Different snapshots that queued up during a fault are reported as a stall under load](queued-snapshots-count-as-installs.md) | fixed | `ProgressUnderLoadIT.differentSnapshotsQueuedDuringAFaultCountAsOneInstall` |
 | [The default campaign lacked the schedules of three upstream bugs](races-lack-three-schedules.md) | fixed | `FocusedRunTest.racesQueueSeparateWritesOnAStalledNode`, `FocusedRunTest.racesReconnectADeposedLeaderBeforeItsFollowers`, `FocusedRunTest.racesFailASecondNodeDuringAnElection` |
 | [Long campaigns seldom let a node install one joint configuration over another](races-miss-only-one-voter-change.md) | fixed | `FocusedRunTest.racesCutOffANodeInAVoterChangeThatTheOthersRepeat` |
 | [`RandomAccessFile.writeLong` was one atomic call](random-access-file-writes-merged.md) | fixed | `WriteCallsTest.makesExpectedWrites` |
@@ -561,11 +598,14 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A failed first read gave another trace on another JDK](read-fault-depends-on-jdk.md) | fixed | `ReplayOutputIT.traceOmitsLengthOfFailedRead` |
 | [A recovery is reused although it read another size of a file that it deleted](read-set-omits-attributes-of-deleted-file.md) | fixed | `ReadSetTest.includesASizeThatIsReadAfterTheDeletionOfItsFile` |
 | [An echo of an earlier disk made a confirmed node lost](readded-voters-stop-group.md) | fixed | `LostVoterTest.echoOfEarlierDiskDoesNotMakeConfirmedNodeLost` |
+| [A real fix was inconclusive on another JDK](real-fix-is-inconclusive-on-another-jdk.md) | fixed | `JdkProbeScannerTest`, `CrashpointTest.findingOfAnotherJdkPassesOnALibraryWithoutProbes`, `MissingEvidenceIT.aPassOnAnotherJdkIsNoFix` |
 | [The checker's process id reached the library](real-process-id-leaks.md) | fixed | `HostIndependenceTest.processPropertiesAreConstants`, `HostIndependenceTest.reportsEscape` |
 | [With 32 groups, chunks of 16 MiB exhaust the heap without a warning](real-size-snapshots-of-32-groups-exhaust-heap.md) | fixed | `GroupHeapTest` |
 | [A rebuilt jar was saved in place of the checked one](rebuilt-jar-saved-as-build.md) | fixed | `CheckedInputsIT.aJarThatIsRebuiltDuringTheCampaignIsNeitherCheckedNorSaved` |
 | [Without `step`, a recovery could treat an uncommitted entry as committed](recovered-commit-passes-without-steps.md) | fixed | `LeadershipEndTest.rejectsARecoveredCommitThatNoLeaderMade` |
 | [`check` gave up while a recovered worker executed its campaign](recovered-worker-still-counts-as-faulty.md) | fixed | `FleetTest.followsRetryThatOutlastsContactTimeout`, `CampaignViewTest.stallsAfterFaultsUnlessWorkerExecutesTask` |
+| [A sweep passes a second crash whose recovery differs only in a switch](recovery-path-omits-switches.md) | fixed | `RecoveryPathTest` |
+| [A recovery's path omits the branches of workloads](recovery-path-omits-workloads.md) | fixed | `RecoveryPathTest` |
 | [A power loss during recovery tore both slots of the acknowledged index](recovery-tears-both-index-slots.md) | fixed | `LastBatchRecoveryTest.repeatsInterruptedIndexWriteInTheSameSlot` |
 | [A recursion that fits its thread's stack size was a hang](recursion-within-stack-size-is-hang.md) | fixed | `RealJvmComparisonTest.returnsResultOfRareCall`, with `blockOnLargeStack` |
 | [The reference instance got an object of the nodes' class loader](reference-instance-gets-provider-of-nodes.md) | fixed | `WorkloadIT.reportsEscapeForObjectOfOtherClassLoader` |
@@ -580,7 +620,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A refused voter change removed a learner](refused-voter-change-removes-learner.md) | fixed | `InterruptedVoterChangeIT` |
 | [A rejected configuration makes the probes of its run violate](rejected-configuration-condemns-probes.md) | fixed | `ReadBackBelowLogTest.rejectedConfigurationDoesNotCondemnTheSavedCommandAtItsIndex` |
 | [The message of a `RejectedExecutionException` differed between equal runs](rejected-task-message-breaks-replay.md) | fixed | `JdkLeakTest.textOfALambdaHasNoAddressOrIdentityHashCode` |
-| [The manual said that releases 0.5.0 and 0.6.0 refuse each other](release-0-5-talks-to-this-release.md) | fixed | `PeerReceiverTest.refusesHelloOfPreviousRelease` |
+| [The manual said that releases 0.5.0 and 0.6.0 refuse each other](release-0-5-talks-to-this-release.md) | fixed | `PeerReceiverTest.refusesHelloOfPreviousRelease`, `MixedCopyExportTest.startConvertsDirectoryOfPreviousReleaseToVersionThree` |
+| [A release cannot build a mutant of `raft-server`](release-cannot-build-server-mutant.md) | fixed | `.ci/release` |
 | [The release's systemd units do not start, and its adapters have no sources](release-lacks-what-the-manual-cites.md) | fixed | `.ci/release` |
 | [A running coordinator accepted `synchronous_commit = off` after a reload](reloaded-settings-skip-durability-check.md) | fixed | `PostgresLedgerCheck.refusesSettingThatReloadTurnsOff`, `failsCommitWhoseWaitForStandbyIsEndedByReload` |
 | [A node that cannot campaign named its last leader for ever](removed-node-names-former-leader.md) | fixed | `ElectionAvailabilityTest.removedNodeForgetsItsLeader` |
@@ -594,6 +635,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A stall beside a busy wait that recurs is inconclusive](repeated-waits-exhaust-the-loop-budget.md) | fixed | `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation`, `LongLoopTest.loopThatEndsPasses` |
 | [The repetition of a preempted straggler was stopped early](repetition-inherits-preemption.md) | fixed | `StalledTasksTest.doesNotStopRepetitionOfPreemptedStraggler` |
 | [A repetition that outlasted the deadline counted as a difference](repetition-outlasts-the-deadline.md) | fixed | `VerdictDeadlineIT.aRepetitionThatOutlastsTheDeadlineIsNoDifference` |
+| [A sweep judges the replaced disk of a host by an empty state](replaced-disk-of-a-host-is-judged-as-empty.md) | fixed | `ReplacedDiskCheckTest` |
 | [A worker could execute tasks with the jars of another build](replaced-executor-loads-other-build.md) | fixed | `FleetTest.executesNoTaskWithJarsOfAnotherBuild` |
 | [In a full restore, a former only voter that was removed leads alone](replaced-only-voter-ignores-newest-backup.md) | fixed | `BackupTest.exportTakesTheNewestLogAndChangesNothing` |
 | [A node that lost its storage and its trace repeated incarnation numbers](replaced-trace-disk-repeats-incarnation.md) | fixed | `TraceFileTest.ordersTheFilesOfSuccessiveLostDisks`, `ClockIncarnationTest` |
@@ -630,6 +672,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A torn copy that `cp` restored over the old files was started](restore-with-cp-starts-torn-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A restore from a directory that lacks a file succeeds, and its cluster never becomes ready](restore-without-file-is-never-ready.md) | fixed | `LostFilesTest` |
 | [`validate` blamed the server for a restored backup of 0.3.0](restored-backup-at-upgrade-false-alarm.md) | fixed | `TraceRecorderTest.infersDiskOriginFromPositionOfVersion1` |
+| [A restored cluster had a majority of its disks rolled back, and the good library was blamed](restored-cluster-loses-majority-of-disks.md) | fixed | `BackupRestoreIT.stepThatCannotRunIsInconclusive` |
 | [`check` exited with 2 when a restore removed its campaign](restored-ledger-without-campaign-exits-2.md) | fixed | `FleetTest.losingFollowedCampaignIsNoUsageError` |
 | [Below claim level LOG, a restored cluster may drop its restored log](restored-log-may-be-dropped-below-log-level.md) | fixed | `RestoredClusterIT.reportsDiscardedRestoredLogBelowLogLevel` |
 | [An intact voter acknowledges entries of a restored majority without storing them](restored-majority-loses-later-writes.md) | fixed | None; the code is [deleted](../restore.md) |
@@ -648,6 +691,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A rewind still made a suspect store copy trusted](rewind-still-trusts-suspect-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [The rewind test sometimes judged a connection from before the rewind](rewind-test-reads-earlier-connection.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A rewind made a suspect store copy trusted](rewind-trusts-suspect-copy.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
+| [A script replayed as a pass if its violation had another message](reworded-message-replays-as-pass.md) | fixed | `ScriptReplayIT.scriptIsInconclusiveIfOtherSeedsShowAnotherMessage` |
 | [A rewound store member never rejoined, and blocked every later election](rewound-member-never-rejoins.md) | fixed | None; the code is [deleted](../replicated-ledger.md) |
 | [A file that grew by a rewrite in place never kept its new bytes with its old size](rewrite-in-place-never-keeps-old-size.md) | fixed | `DiskModelTest.rewriteMayKeepTheOldSize`, `DiskModelTest.keptOperationDoesNotRestoreLostGrowth`, `RecordedStatesTest.linuxModelLeavesTheRecordedState` |
 | [The RocksDB emulation refused a range deletion through `getBaseDB`](rocksdb-base-database-refuses-range-deletion.md) | fixed | `DifferentialTest.edgeCasesGiveTheSameResults` with `useBaseDatabase` and `encodeStrings` |
@@ -672,6 +716,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A trace that began inside an incarnation was checked against no voters](rotated-trace-skips-quorum-rules.md) | fixed | `TraceStartTest.checksQuorumsByTheVotersOfASavedSnapshot` |
 | [`--run-timeout` bounded a whole canary search](run-timeout-bounds-whole-task.md) | fixed | `FleetTaskRunnerIT.aTaskThatIsNoSearchStartsAStepForEachRun` |
 | [A recovery with applied voters and a volatile commit index was rejected](safe-recoveries-rejected.md) | fixed | `ConfigurationOnApplyTest.acceptsRecoveredVotersAheadOfTheCommitIndex`, the case `term-behind-log` of `RuleTest` |
+| [A stored identity hash code passes in a run with an upgrade](salted-recovery-is-skipped-in-upgrades.md) | fixed | `SaltedRecoveryIT.reportsStoredValueInRunThatStartsOnEarlierBuild` |
 | [The salted recovery turned a work limit into an inconclusive run](salted-recovery-swallows-work-limit.md) | fixed | `SaltedRecoveryIT.workLimitInTheRecoveryAbandonsTheRun` |
 | [A script of an earlier release replays as a pass, although its bug remains](script-replays-as-pass-after-upgrade.md) | fixed | `ScriptReplayIT`, `.ci/previous-release` |
 | [A script with a low bandwidth blamed the bundled library](scripted-bandwidth-false-alarm.md) | fixed | `SlowTransmissionTest` |
@@ -722,6 +767,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A repetition that skipped a run dropped the later runs of a lost worker](skipped-run-drops-finished-runs.md) | fixed | `WorkerFailureTest.repeatsRunsOfLostWorkerAfterSkippedStep`, `WorkerFailureTest.repeatsRunsOfAttemptThatFailedAfterSkippedStep` |
 | [A run passes although its salted recovery did not run](skipped-salted-recovery-passes.md) | fixed | `SaltedRecoveryIT.recoveryThatCannotBeCheckedIsNoPass` |
 | [One slow merge check takes all threads of its priority, and every later check waits for its end](slow-check-blocks-later-checks.md) | fixed | `FleetSharingTest.letsNoSlowCheckBlockLaterCheck` |
+| [A leader took a cycle behind slow commits for a hang, and exited](slow-commits-end-the-leader.md) | fixed | `TransactionQueueTest.queuedTransactionAdvancesWhenEarlierOneEnds`, `ForwardedCyclesTest` |
 | [A slow run of a correct library ends the campaign with an error](slow-correct-run-outlasts-time-limit.md) | fixed | `SearchTaskRunnerTest.aSlowRunReportsItsProgress`, `RunningTaskTest.progressRestartsReportedTimeButNotRunTimeout` |
 | [A full restore discarded the newest backup if its disk was slow](slow-disk-discards-newest-backup.md) | fixed | None; the code is [deleted](../restore.md) |
 | [A replicated ledger acknowledges nothing while all disks are slow](slow-disks-prevent-every-commit.md) | fixed | `SlowReplicasTest` |
@@ -740,7 +786,9 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A finite chain of handoffs is slowed until the library's own timeout expires](slowed-handoffs-expire-a-timeout.md) | fixed | `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation` |
 | [A finite loop is slowed until the library's own timeout expires](slowed-loop-expires-a-timeout.md) | fixed | `LongLoopTest.timeoutThatASlowedLoopCausesIsInconclusive`, `LongLoopTest.failureThatASlowedLoopCannotExplainIsAViolation` |
 | [A slowed loop made an unrelated race inconclusive](slowed-loop-makes-a-race-inconclusive.md) | fixed | `SlowLoopCheckTest.raceAfterASlowedLoopIsAViolation` |
+| [SOFAJRaft is blamed under load for the adapter's small catch-up margin](small-catch-up-margin-stalls-under-load.md) | fixed | `ProgressUnderLoadIT.sofaJraftRunsUnderLoadHaveTheDefaultCatchUpMargin` |
 | [One transfer in small chunks counts as 300 transfers](small-chunks-count-as-repeated-transfers.md) | fixed | `TransferPacerTest.transferInSmallerChunksThanTheSettingIsNoRepetition`, `transferFromMemoryIsNoRepetition` and `endlessTransfersAreAStallAfterTheBaseTimeoutAndTheBacklog` |
+| [One transfer in small chunks from memory counts as a livelock](small-chunks-from-memory-count-as-a-livelock.md) | fixed | `TransferPacerTest.longTransferFromMemoryInSmallChunksIsNoLivelock` and `onlyAPayloadThatIsKnownToBeSmallIsOverestimated`, `DecodedStreamTest.smallChunkIsNotChargedByTheSetting` |
 | [A task that no worker could execute starved lower priorities](small-heap-task-starves-other-campaigns.md) | fixed | `WorkerFailureTest.servesLowerPriorityDuringBackoffOfCampaignWithRepeatedFault` |
 | [Workers with small heaps retried a task without end](small-heaps-retry-forever.md) | fixed | `WorkerFailureTest.skipsStepThatRepeatedlyExhaustsHeapOfEveryWorker` |
 | [Five replaced calls differed from the JDK](small-jdk-differences.md) | fixed | `RealJvmComparisonTest.returnsResultOfRealJvm`, `RealJvmComparisonTest.returnsResultOfRealThreads` |
@@ -807,6 +855,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A sweep passed although the crashed node never restarted](sweep-crash-in-settle-is-never-recovered.md) | fixed | `LivenessCheckIT.sweepRecoversANodeThatCrashesAtTheEndOfSettle` |
 | [A sweep skips a second crash whose disk differs only in a modification time](sweep-ignores-attributes-that-a-recovery-reads.md) | fixed | `SweepCompletenessTest.secondCrashReachesADiskThatDiffersOnlyInAModificationTime` |
 | [A sweep's first run took quadratic time and memory](sweep-listing-exhausts-the-heap.md) | fixed | `FirstCrashSelectionTest.aLongRunRecoversOnlyItsFirstCrashesAlone` |
+| [A sweep lists damage that the cluster does not inject](sweep-lists-damage-that-the-cluster-omits.md) | fixed | `SecondPassTest.clusterAndRecoveryAloneAgreeUnderTheCorruptModel` |
 | [The deciding case had a resent request only with some seeds](sweep-misses-other-restart-timings.md) | fixed | `DecidingCaseIT.crashInAResentRequestIsSwept` |
 | [A sweep of a host that restarts without replicas is inconclusive](sweep-of-an-empty-host-is-inconclusive.md) | fixed | `SeveralGroupsIT.sweepOfAHostWithoutReplicasIsComplete` |
 | [A sweep of a whole server skipped the second crashes that lose acknowledged writes](sweep-of-server-skips-second-crashes.md) | fixed | `SecondCrashSelectionTest.withoutAReportedStateTheLastCrashOfEachOutcomeIsRun` |
@@ -863,6 +912,8 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unfinished report overwrote the one in `previous/`](unfinished-report-overwrites-previous.md) | fixed | `OutputDirectoryTest.aKillOrPowerLossAtAnyCallKeepsTheLastReportAndEveryForeignFile` |
 | [A declared call that the client lacked was blamed on the server](unimplemented-client-call-blamed-on-server.md) | fixed | `ClientLevelTest.declaredCallThatTheClientLacksIsAnErrorOfTheAdapter` |
 | [`check /dev/stdin` failed on an unlinked file](unlinked-standard-input-fails-check.md) | fixed | `OutputReuseIT.readsAConfigurationFromAnUnlinkedStandardInput` |
+| [`System.getProperties().get` was null for a property that `getProperty` returned](unlisted-property-is-no-map-entry.md) | fixed | `RunIndependenceTest.unlistedPropertyBehavesAsAnEntryOfTheMap` |
+| [A crash window was blamed for damage that needs no crash](unmasking-cancels-attribution-trials.md) | fixed | `MaskTest.anUnmaskingEndsOnlyTheMasksBeforeIt` |
 | [An AppleDouble entry ended `check` after its whole search](unparsable-jar-entry-fails-campaign.md) | fixed | `CheckedInputsIT.anAppleDoubleFileInTheLibraryIsNoClass` |
 | [A leader whose HTTP port is cut off keeps leading](unreachable-leader-keeps-leading.md) | fixed | `CoordinatorFaultIT.transfersLeadershipIfFollowersCannotReachHttpPort`, `PeerContactsTest` |
 | [A client that does not read its 417 responses exhausts the heap](unread-expect-responses-exhaust-heap.md) | fixed | `HttpConnectionTest.ordersRefusalsAndNeverExecutesTheirBodies`, `checksTokenBeforeExpectationAndSize` |
@@ -881,6 +932,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [A lagging node reused a term after the restore of a majority](untrusted-candidate-reuses-term.md) | fixed | None; the code is [deleted](../restore.md) |
 | [While the ledger could not commit, `check` waited for ever](unwritable-ledger-shown-as-running.md) | fixed | `LedgerTest.countsNoWorkerWhileNoCycleCommits` |
 | [A campaign stayed "running" for ever after an upgrade](upgrade-leaves-campaign-running.md) | fixed | `ReleaseLedgerTest.keepsTasksAndCancelsRunningCampaign` |
+| [An upgrade sweep loads the library again for each run of its second pass](upgrade-sweep-reloads-the-library.md) | fixed | `SecondPassTest.viewsOfABuildShareItsInstrumentedCopy` |
 | [A checkout that was upgraded in place was another build](upgraded-checkout-is-another-build.md) | fixed | `CheckoutScriptIT.aRemovedSourceLeavesNoOutputOfItsModule` |
 | [A new process had an uptime of eleven days](uptime-does-not-start-at-zero.md) | fixed | `JdkLeakTest.uptimeCountsFromTheStartOfTheProcess` |
 | [A compare-and-set writes on a mismatch if its URL has `+` or `#`](url-decoding-differs.md) | fixed | `HttpApiIT.refusesAmbiguousTargetsAndOversizedExpectedValue` |
@@ -931,7 +983,6 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An unfinished change to one voter stops a group that is upgraded from 0.2.0](upgrade-deadlock.md) | fixed for a trusted start; the wait without one is not a bug | None; the code is [deleted](../restore.md) |
 | [Two bugs with one observable mechanism are one finding](bugs-with-one-mechanism-share-a-finding.md) | limit | none; the builds with one fix are not committed |
 | [Some runs on third-party targets have no practical bound](computation-escapes-work-budget.md) | limit | `UncountedWorkTest` |
-| [The throttle of the load leaves a stall undecided, also with small snapshots](load-throttle-hides-stall-with-small-snapshots.md) | limit | `ThrottledLoadIT` requires that such a run is inconclusive, and no pass |
 | [A mute hides a second bug with the same signature](mute-hides-second-bug.md) | limit | `SignatureIT.twoBugsHaveTwoSignatures` |
 | [A muted bug returns under another signature](muted-bug-returns-as-new.md) | limit | `SignatureIT.oneBugHasOneSignature` |
 | [An old copy forms a second group with a removed node that was emptied](old-copy-leads-with-emptied-removed-node.md) | limit | `SmallGroupTest.oldCopyAndEmptiedRemovedNodeElectNoLeader` for the pair, `UndetectableRollbackTest.oldCopyAndRemovedNodesLoseCommittedEntryBecauseOfOpenBug` |

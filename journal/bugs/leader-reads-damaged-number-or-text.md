@@ -53,3 +53,14 @@ On 32 idle cores, release 0.5.0 and commit 840fde93 then ran alternately with 10
 | Until the killed leader is healthy, s | 8.6, 8.7, 8.8 | 11.1, 10.8, 10.7 |
 | CPU seconds, with the load generators | 1,450, 1,447, 1,431 | 1,592, 1,556, 1,498 |
 | Largest replica at the end, MiB on disk | 318, 310, 314 | 358, 347, 372 |
+
+The same command then compared 0.5.0 with commit 12a0f70a, which has the fixes for slow disks and paused followers. All six audits were clean. In the first pair, other tenants delayed the machine's processors.
+
+| | 0.5.0 | 12a0f70a |
+|---|---|---|
+| Seconds of the whole command | 226, 225, 224 | 228, 224, 224 |
+| Longest idle time after the leader's kill, s | 2.2, 2.3, 1.8 | 2.4, 1.9, 1.9 |
+| After its pause, s | 8.2, 3.6, 3.6 | 6.3, 3.6, 4.2 |
+| Until the killed leader is healthy, s | 14.6, 8.7, 8.5 | 16.1, 10.6, 10.9 |
+| CPU seconds, with the load generators | 1,553, 1,414, 1,423 | 1,639, 1,451, 1,509 |
+| Largest replica at the end, MiB on disk | 296, 287, 306 | 391, 357, 374 |

@@ -121,6 +121,21 @@ class RecoveryPathTest {
     }
   }
 
+  /** The paths should be equal: see journal/bugs/adapter-counter-varies-a-sweep.md. */
+  @Test
+  void pathDependsOnAStaticCounterOfAnAdapterBecauseOfOpenBug(@TempDir Path home) throws Exception {
+    TargetBundle fixture = FixtureBundle.createBundle(home);
+    List<Path> adapterJars = List.of(fixture.adapterJars().get(0), fixture.libraryJars().get(0));
+    try (LoadedTarget target =
+        LoadedTarget.load(
+            new TargetBundle("fixture", adapterJars, writeEmptyJar(home), List.of()))) {
+      LoadedTarget copy = target.getInstrumentedCopy();
+
+      assertThat(recordPath(copy, "sampleCalls", 2))
+          .isNotEqualTo(recordPath(copy, "sampleCalls", 2));
+    }
+  }
+
   /** With probes, 10,000 jumps exceed the JVM's limit on a method's size. */
   @Test
   void pathIncludesEachLongMethodThatCanHoldProbes(@TempDir Path home) throws Exception {
