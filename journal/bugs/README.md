@@ -11,6 +11,7 @@ Open bugs come first. `./build-index >README.md` writes this page.
 | [An endless loop that counts its retries is inconclusive](endless-loop-with-counter-is-inconclusive.md) | open | `LongLoopTest.endlessLoopWithACounterIsInconclusiveBecauseOfOpenBug` |
 | [An export refuses a mixed copy of a running node as a conflict](export-of-mixed-copy-is-a-conflict.md) | open | `MixedCopyExportTest.exportRefusesLaterHardStateAsConflictBecauseOfOpenBug` |
 | [An export of a copy of a running node of 0.5.0 can lack writes](export-of-old-running-copy-lacks-writes.md) | open | `MixedCopyExportTest.deposedLeaderReplacesMissingEntriesOfVersionTwoBecauseOfOpenBug` |
+| [A busy wait for a RocksDB flush on a full disk holds up the campaign](flush-poll-on-full-disk-does-not-end.md) | open | `DatabaseFaultTest.eachPollOfAFlushOnAFullDiskWritesAgainBecauseOfOpenBug`, which shows the cause and not the whole campaign |
 | [A merge check leaves about one harmless change in seven undecided](harmless-changes-are-undecided.md) | open | `GateIT.aRenamedFileIsUndecidedBecauseOfOpenBug` |
 | [An identity hash code inside a message passes](identity-hash-in-message-passes.md) | open | `SaltedRecoveryIT.identityHashInMessagePassesBecauseOfOpenBug` |
 | [A bug that depends on the JDK without a visible probe reads as fixed on another JDK](jdk-dependent-bug-reads-as-fixed.md) | open | `JdkProbeScannerTest.missesOtherDependenceOnTheJdkBecauseOfOpenBug` |

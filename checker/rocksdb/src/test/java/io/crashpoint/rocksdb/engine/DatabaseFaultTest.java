@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crashpoint.disk.CallInterceptor;
+import io.crashpoint.disk.CallKind;
 import io.crashpoint.disk.DiskModel;
 import io.crashpoint.disk.IoFault;
 import io.crashpoint.disk.Loss;
@@ -132,6 +133,35 @@ class DatabaseFaultTest {
       }
     }
     assertThat(failureCount).isPositive();
+  }
+
+  /** See journal/bugs/flush-poll-on-full-disk-does-not-end.md. */
+  @Test
+  void eachPollOfAFlushOnAFullDiskWritesAgainBecauseOfOpenBug() throws IOException {
+    boolean[] isFull = {false};
+    int[] failedCallCount = {0};
+    SimulatedDisk fullDisk =
+        new SimulatedDisk(
+            DiskImage.EMPTY,
+            call -> {
+              if (!isFull[0] || call.kind() != CallKind.WRITE) {
+                return null;
+              }
+              failedCallCount[0]++;
+              return IoFault.ENOSPC;
+            });
+    Database database = openDatabase(new TestHost(), fullDisk, false);
+    appendByte(database, 1, false, false);
+    database.requestFlush(database.listFamilies(), false);
+    isFull[0] = true;
+
+    for (int pollCount = 0; pollCount < 100; pollCount++) {
+      assertThat(database.pollFlushes(() -> database.getDefaultFamily().listFrozenEntries().size()))
+          .isPositive();
+    }
+
+    // A poll should not repeat the flush without bound.
+    assertThat(failedCallCount[0]).isGreaterThan(90);
   }
 
   @Test
